@@ -8,7 +8,7 @@
 
 **Cause.** A removal that lacks a field takes more, and unknown fields were ignored as they are for new edges.
 
-**Fix.** One module, `cli/src/ingest/removals.rs`, judges the fields for files and lines. It finds the time as other ingests do, and refuses an id or a time that the graph cannot use. A removal with neither is refused if another field holds an integer or a timestamp. Refusing every other field would also have stopped records with a reason or an amount. A text id such as `ch_1` is still ignored, since no graph can have such ids.
+**Fix.** One module, `cli/src/ingest/removals.rs`, judges the fields for files and lines. It finds the time as other ingests do, and refuses an id or a time that the graph cannot use. A removal with neither is refused if another field has a digit. Refusing every other field would also have stopped records with a reason or an amount.
 
 **Test.** `regressions/test_ways_of_removing.py`: `test_each_way_removes_the_same_edges_or_refuses`, `test_lines_may_differ_in_whether_they_give_a_time`.
 

@@ -8,8 +8,8 @@
 
 **Cause.** A removal's `time` moves no clock, so nothing checked it.
 
-**Fix.** The gateway refuses one that is later than a write's could be, or far before the graph's first time. A wrong time within those bounds cannot be told from an edge that is not there.
+**Fix.** The gateway refuses one that is later than a write's could be, or seems to count a coarser unit. A wrong time within those bounds cannot be told from an edge that is not there.
 
 **Test.** `regressions/test_ways_of_removing.py`: `test_each_way_removes_the_same_edges_or_refuses`.
 
-**Cost.** An edge that was written with a time ten years before the graph's first can be removed only without `time`.
+**Cost.** An edge of 1970 that was written to a much later graph can be removed only without `time`.

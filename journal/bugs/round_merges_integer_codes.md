@@ -12,4 +12,4 @@
 
 **Test.** `regressions/test_imports_that_would_change_data.py`: `test_rounding_leaves_integers_exact`.
 
-**Cost.** Counts that are to be rounded must be written as floats. An ingest that has rounded some before must be given its input without those records.
+**Cost.** Counts that are to be rounded must be written as floats. An ingest that an earlier release began reads its finished input as that did, and says so.

@@ -45,7 +45,7 @@ pub struct WriteRecord {
     pub reached: Option<shoal_types::Time>,
     /// Set if it is a step of an erasure. Its epoch then has no other write.
     pub erased: Option<crate::ErasedIds>,
-    /// As [`EpochRecord::floor`], just before this write.
+    /// If its writer is a feed that was behind the clock, the time that this had reached. It is no earlier than [`EpochRecord::floor`].
     pub floor: Option<shoal_types::Time>,
 }
 shoal_wire::message! {

@@ -58,7 +58,7 @@ impl Args {
             time: self.time.clone(),
             edge_attr: names(&self.edge_attr),
             edge_id: self.edge_id.clone(),
-            casts: Casts { round: self.round, fill_nulls: self.fill_nulls, rounds_twice: false },
+            casts: Casts { round: self.round, fill_nulls: self.fill_nulls, ..Casts::default() },
             ..Columns::default()
         };
         columns.set_groups(self.group.clone());

@@ -225,8 +225,11 @@ pub fn write_file(
 pub fn import_flags(schema: &Schema) -> String {
     // A duration keeps its meaning if the import is given another --time-unit.
     let unit = schema.timed.and_then(|it| it.unit);
-    let span =
-        |flag: &str, value: Option<i64>| Some(format!("{flag} {}", format_span(value?, unit)));
+    let span = |flag: &str, value: Option<i64>| {
+        let fits = |it: &String| it.parse::<shoal_import::partition::Span>().is_ok();
+        let text = Some(format_span(value?, unit)).filter(fits).unwrap_or(value?.to_string());
+        Some(format!("{flag} {text}"))
+    };
     let flags =
         [
             schema.directed().then(|| "directed".to_owned()),

@@ -14,7 +14,7 @@ const INEXACT_INTEGERS: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 const FLOAT8_OVERFLOW: f64 = 464.0;
 
 /// The changes to values that the user has asked for.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Casts {
     /// Whether a value may be rounded to the nearest that its type holds. An integer never is, since it may be a code.
     pub round: bool,
@@ -23,6 +23,20 @@ pub struct Casts {
     /// Whether to round to 16 bits as earlier releases did, which can miss the nearest value by one
     /// place. An ingest that one of them began must read its input as the same bytes again.
     pub rounds_twice: bool,
+    /// Whether to round integers and keep every NaN, as earlier releases did. It has the same purpose.
+    pub is_lenient: bool,
+}
+
+/// An importer and its workers compare this text, and may be of different releases. No import is lenient.
+impl fmt::Debug for Casts {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { round, fill_nulls, rounds_twice, is_lenient: _ } = self;
+        let mut out = out.debug_struct("Casts");
+        out.field("round", round)
+            .field("fill_nulls", fill_nulls)
+            .field("rounds_twice", rounds_twice)
+            .finish()
+    }
 }
 
 /// One value of a feature or an attribute, as the input gives it.
@@ -36,6 +50,11 @@ pub enum Given<'a> {
     Float(f64),
     /// Text, or the digits of a decimal.
     Text(&'a str),
+}
+
+impl Given<'_> {
+    /// Up to this magnitude float32 holds every integer, and one whose input has no type for integers may be an amount.
+    pub const MOST_AMOUNT: f64 = (1u32 << f32::MANTISSA_DIGITS) as f64;
 }
 
 impl fmt::Display for Given<'_> {
@@ -60,6 +79,11 @@ pub struct Unfit {
 }
 
 impl Casts {
+    /// Whether a NaN among floats is replaced.
+    pub fn fills_nan(self) -> bool {
+        !self.is_lenient && self.fill_nulls.is_some_and(|it| !it.is_nan())
+    }
+
     /// Appends a value as `dtype`, unless that would change it in a way that the user has not asked for.
     pub fn push(self, given: Given<'_>, dtype: Dtype, bytes: &mut Vec<u8>) -> Result<(), Unfit> {
         let refuse = |problem, remedy| Err(Unfit { problem, remedy });
@@ -69,7 +93,7 @@ impl Casts {
                 Ok(small) => (small.into(), true, Some(it)),
                 Err(_) => (it as f64, it as f64 as i128 == it, Some(it)),
             },
-            Given::Float(it) if it.is_nan() && self.fill_nulls.is_some_and(|it| !it.is_nan()) => {
+            Given::Float(it) if it.is_nan() && self.fills_nan() => {
                 return self.push(Given::Null, dtype, bytes);
             }
             Given::Float(it) => {
@@ -77,7 +101,7 @@ impl Casts {
             }
             Given::Text(text) => match text.trim().parse::<f64>() {
                 // That is how NumPy, Polars and Spark write a missing value.
-                Ok(it) if it.is_nan() => {
+                Ok(it) if it.is_nan() && !self.is_lenient => {
                     let pushed = self.push(Given::Null, dtype, bytes);
                     return pushed.map_err(|it| Unfit { problem: text.trim().into(), ..it });
                 }
@@ -121,7 +145,9 @@ impl Casts {
             let given = if value.is_finite() { format!("{value:e}") } else { given.to_string() };
             return refuse(format!("{given}, which is too large for {dtype}"), "Scale or clip it");
         }
-        let is_integer = integer.is_some() && !matches!(given, Given::Text(it) if it.contains('.'));
+        // Many programs print the amount 301.0 as 301, so text counts only if it is too long for a float32.
+        let is_amount = matches!(given, Given::Text(it) if it.contains('.') || value.abs() <= Given::MOST_AMOUNT);
+        let is_integer = integer.is_some() && !is_amount && !self.is_lenient;
         match value.is_nan() || (is_exact && stored == value) || (self.round && !is_integer) {
             true => Ok(()),
             false if is_integer => refuse(

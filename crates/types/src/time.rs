@@ -136,13 +136,14 @@ impl Timed {
         }
     }
 
-    /// Says what is wrong with the `time` of an edge to remove, if it is too early for a graph with this `clock`. A
+    /// Says what is wrong with the `time` of an edge to remove, if it seems to count a coarser unit than a graph with this `clock`. A
     /// removal that matches nothing is no error, so nothing else would show a wrong unit.
     pub fn check_made(&self, time: Time, clock: Time) -> Result<(), String> {
-        const TEN_YEARS: Duration = Duration::from_secs(3653 * 86_400);
+        const YEAR: Duration = Duration::from_secs(365 * 86_400);
         let first = self.first_time.unwrap_or(clock);
-        let is_far = match self.unit.and_then(|unit| unit.count(TEN_YEARS)) {
-            Some(limit) => first.saturating_sub(time) > limit,
+        let is_far = match self.unit.and_then(|unit| unit.count(YEAR)) {
+            // A timestamp in any coarser unit falls in 1970.
+            Some(year) => (0..year).contains(&time) && first > 10 * year,
             None => seems_coarser(time, first),
         };
         match is_far {

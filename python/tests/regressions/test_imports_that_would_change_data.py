@@ -152,3 +152,12 @@ def test_a_worker_refuses_its_damaged_copy_of_an_export(servers: Callable[..., S
     within = ["nsenter", "-m", "-t", str(cluster.processes[0].pid)]
     subprocess.run([*within, "mount", "--bind", own, out], check=True)
     assert "copy of it is damaged" in refused(cluster, *options, "--workers", "servers")
+
+
+def test_an_amount_that_happens_to_be_whole_is_rounded(cluster: Servers, tmp_path: Path) -> None:
+    options = [
+        *csv(tmp_path, "edges", "src,dst\n1,1\n"),
+        *csv(tmp_path, "nodes", "id,x\n1,0.1\n2,301\n"),
+    ]
+    load(cluster, *options, "--dtype", "bfloat16", "--round", graph=(name := next(NAMES)))
+    cluster.must("ingest", "--graph", name, "--name", "a", "--round", input='{"id": 1, "x": 301}\n')

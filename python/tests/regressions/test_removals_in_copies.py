@@ -175,6 +175,10 @@ def test_removals_take_the_late_edges_of_a_feed_that_was_idle(
         assert ids is not None
         assert ids.tolist() == [1, 5, 6]
     assert graph.num_edges == 3
+    # Any other writer has seen the removals, and may correct what they took.
+    for bookmark in (None, ("reversals", "", "")):
+        graph.write(src=[1], dst=[2], e_id=[99], time=[50], bookmark=bookmark)
+    assert graph.num_edges == 5
 
 
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")

@@ -117,6 +117,9 @@ def test_each_way_removes_the_same_edges_or_refuses(
         ({"txn": 71}, ["--edge-id", "txn"], True),
         ({"txn": 71}, [], True),
         ({"paid_at": "2023-11-14T22:13:40Z"}, [], True),
+        ({"txn": "pay_8f3a"}, [], True),
+        ({"paid_at": 1_700_000_020.5}, [], True),
+        ({"ts": KNOWN["known_at"]}, [], True),
         ({"reason": "fraud", "amount": 1}, [], False),
     ],
 )
@@ -246,3 +249,23 @@ def test_a_time_that_an_ingest_cannot_heed_is_refused(
     words = ["ingest", "--graph", name, "--name", "a", *["--group", "score=x"] * is_row]
     for source in ([], ["--nodes" if is_row else "--edges", tmp_path / "a.csv"]):
         assert cause in refusal(cluster, *words, *source, input=lines(record))
+
+
+def test_a_time_in_the_name_of_a_folder_is_refused(cluster: Servers, tmp_path: Path) -> None:
+    name, _ = payments(cluster, **TIMES)
+    pd.DataFrame([{"src": 1, "dst": 2, "ts": MADE[0], **KNOWN}]).to_parquet(
+        tmp_path, partition_cols=["ts"]
+    )
+    said = refusal(
+        cluster, "ingest", "--graph", name, "--name", "a", "--remove", "--edges", tmp_path
+    )
+    assert "ts is only in the name of a folder" in said
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_an_edge_from_long_before_the_import_is_removed_by_its_time(cluster: Servers) -> None:
+    name, graph = payments(cluster, **TIMES, time_unit="s")
+    edge: Record = {"src": [1], "dst": [2], "time": [DAY // 2]}
+    graph.write(**edge, known_at=DAY + 40, edge_attr=[[3.0]])
+    graph.write(remove=edge)
+    assert amounts(cluster, name) == [0, 1, 2]

@@ -45,6 +45,13 @@ impl Clock {
         self.floor.map(|it| it.time)
     }
 
+    /// The time from which the writer with this bookmark is catching up, if it is a feed that is behind the clock. What any
+    /// other writes late comes after the removals that it has seen, as a correction does.
+    pub fn floor_of(&self, name: Option<&str>) -> Option<Time> {
+        let own = self.feed(name)?.reached.max(Some(self.floor()?));
+        own.filter(|&it| it < self.now)
+    }
+
     /// Moves the floor as far as the feeds have come, once the clock has moved on from `before`.
     pub(super) fn follow_feeds(&mut self, before: Time) {
         self.floor.get_or_insert(Floor::at(before));

@@ -90,7 +90,7 @@ impl Catalog {
             latest: admitted.dating.map(|it| it.latest),
             has_feeds: admitted.dating.is_some_and(|it| it.has_feeds),
             reached: admitted.dating.and_then(|it| it.reached),
-            floor: self.floor(),
+            floor: self.clock.as_ref().and_then(|it| it.floor_of(commit.feed())),
             erased: commit.erases.as_ref().map(|step| self.erase(step, &nodes, record.epoch)),
         });
         self.note_times(commit, admitted);

@@ -14,6 +14,9 @@ use super::order::{Group, Order, Piece, Placed};
 use super::progress::{Progress, differs};
 use super::target::Target;
 
+/// What an error says of a finished file whose records are not those that were written.
+pub const HAS_CHANGED: &str = "has changed";
+
 pub struct Arranger<'a> {
     pub source: &'a Tables,
     pub schema: &'a Target,
@@ -219,7 +222,7 @@ impl Arranger<'_> {
             return gone();
         }
         let problem = format!(
-            "{} has changed: {}. If it is a new file in a folder, give it a name that no file has had",
+            "{} {HAS_CHANGED}: {}. If it is a new file in a folder, give it a name that no file has had",
             file.name,
             differs(self.written.records)
         );

@@ -107,6 +107,9 @@ impl Files {
         schema.check_unread(source.unread_node_columns())?;
         check_widths(&source, schema)?;
         if let Some(removals) = schema.removals.as_ref().filter(|_| source.shape().edges > 0) {
+            removals.check_folders(|name| {
+                source.edges_have_folder_of(edges.unwrap_or_default(), name)
+            })?;
             let unread = source.unread_edge_columns().into_iter().map(|name| {
                 Ok(Unread { name, may_name_an_edge: source.edges_have_ids_or_times_in(name)? })
             });

@@ -92,10 +92,10 @@ impl Fields<'_> {
         names.filter(move |name| !read.clone().any(|it| is_same_name(it, name)))
     }
 
-    /// Whether a field holds an integer or a timestamp.
+    /// Whether a field holds a number, or text with a digit.
     fn is_id_or_time(&self, name: &str) -> bool {
         match self.value(name) {
-            Ok(Some(Value::Number(number))) => !number.is_f64(),
+            Ok(Some(Value::Number(_))) => true,
             Ok(Some(Value::String(text))) => reads_as_id_or_time(&text),
             _ => false,
         }
@@ -176,7 +176,10 @@ fn number(value: &Value) -> Option<Given<'_>> {
     match value {
         Value::Null => Some(Given::Null),
         Value::Bool(it) => Some(Given::Integer((*it).into())),
-        Value::Number(it) => it.as_i128().map(Given::Integer).or(it.as_f64().map(Given::Float)),
+        Value::Number(it) => {
+            let large = it.as_i128().filter(|&it| it.unsigned_abs() as f64 > Given::MOST_AMOUNT);
+            large.map(Given::Integer).or(it.as_f64().map(Given::Float))
+        }
         Value::String(it) => Some(Given::Text(it)),
         Value::Array(_) | Value::Object(_) => None,
     }
@@ -190,6 +193,8 @@ pub struct Parser<'a> {
     attributes: Option<Numbers>,
     /// In a graph with string ids, a record holds the positions of its strings here.
     pub strings: Vec<String>,
+    /// How many of the next records are in the graph already. An earlier release may have taken values that this one refuses.
+    pub written: u64,
 }
 
 impl<'a> Parser<'a> {
@@ -210,7 +215,7 @@ impl<'a> Parser<'a> {
             Numbers::new(role, &columns.edge_attr, &[role.whole], graph, Dtype::Float32)
         });
         let (features, attributes) = (features.transpose()?, attributes.transpose()?);
-        Ok(Self { schema, columns, features, attributes, strings: Vec::new() })
+        Ok(Self { schema, columns, features, attributes, strings: Vec::new(), written: 0 })
     }
 
     pub fn record(&mut self, line: &str) -> Result<Record> {
@@ -266,7 +271,7 @@ impl<'a> Parser<'a> {
                 &Vec::from_iter(unread),
             )?;
         }
-        let attr = self.attributes.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
+        let attr = self.attributes.as_ref().map(|it| self.values(it, line)).transpose()?;
         let [_, of_src, of_dst] = schema.strings;
         let (src, dst) =
             (self.node(line, &columns.src, of_src)?, self.node(line, &columns.dst, of_dst)?);
@@ -286,7 +291,7 @@ impl<'a> Parser<'a> {
         let heeds_known_at = columns.heeds_known_at_of_rows(name);
         let read = [Some(&columns.id[..]), name, heeds_known_at.then_some(KNOWN_AT), Some("near")];
         schema.check_unread(line.unread(read.into_iter().flatten()))?;
-        let x = self.features.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
+        let x = self.features.as_ref().map(|it| self.values(it, line)).transpose()?;
         // A row needs no time, so nothing else would show that the name is wrong.
         if let Some(named) = columns.time.as_ref().filter(|it| name.is_none() && *it != TIME) {
             bail!("it has no {named:?}: give a row null to use the graph's latest time");
@@ -296,6 +301,11 @@ impl<'a> Parser<'a> {
         let id = self.node(line, &columns.id, schema.strings[0])?;
         let near = self.hint(line, "near", schema.strings[0])?;
         Ok(Record::Row { id, x: x.unwrap_or_default(), time, known_at, near, is_first: false })
+    }
+
+    fn values(&self, numbers: &Numbers, line: &Fields) -> Result<Box<[u8]>> {
+        let read = |is_lenient| numbers.read(line, Casts { is_lenient, ..self.columns.casts });
+        read(false).or_else(|error| if self.written > 0 { read(true) } else { Err(error) })
     }
 
     fn time(&self, line: &Fields, name: &str) -> Result<Option<Time>> {

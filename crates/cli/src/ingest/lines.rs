@@ -14,16 +14,18 @@ const MAX_LINE_BYTES: u64 = 16 << 20;
 /// The size of the input buffer. The string ids of the lines in it are looked up together.
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// Reads one JSON object from each line. Unknown fields and blank lines are skipped.
+/// Reads one JSON object from each line. Unknown fields and blank lines are skipped. The first so many are `written` already.
 pub fn read(
     input: impl Read,
     schema: &Target,
     columns: &Columns,
     registrar: Option<&Registrar>,
+    written: u64,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
     let (mut input, mut line) = (BufReader::with_capacity(BUFFER_BYTES, input), String::new());
     let (mut records, mut parser) = (Vec::<Record>::new(), Parser::new(schema, columns)?);
+    parser.written = written;
     for number in 1u64.. {
         line.clear();
         let mut read_one = || -> Result<bool> {
@@ -31,6 +33,7 @@ pub fn read(
             let line = line.trim_start_matches('\u{feff}');
             if !line.trim().is_empty() {
                 records.push(parser.record(line)?);
+                parser.written = parser.written.saturating_sub(1);
             }
             Ok(has_ended)
         };

@@ -46,7 +46,7 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::{Result, bail, ensure};
 use shoal_client::{Client, Dtype, Options, Write};
-use shoal_import::source::Origin;
+use shoal_import::source::{Casts, Columns, Origin};
 
 pub use self::args::Args;
 use self::feed::Feed;
@@ -109,14 +109,21 @@ fn ingest(feed: &Feed, args: &Args, earlier: &mut Option<u64>) -> Result<bool> {
     let is_narrow =
         target.groups().iter().any(|it| matches!(it.dtype, Dtype::Float16 | Dtype::Bfloat16));
     let rounds_once = is_narrow && !columns.casts.rounds_twice;
+    let is_of_earlier_release = before.records > 0 && before.whole_from != Some(0);
     let files = (args.tables() != [None; 2]).then(|| {
-        Files::open(
-            feed,
-            args.tables(),
-            (&columns, &target),
-            registrar.as_ref(),
-            (&mut before, &mut saved),
-        )
+        let mut open = |is_lenient| {
+            let columns = Columns { casts: Casts { is_lenient, ..columns.casts }, ..columns.clone() };
+            Files::open(feed, args.tables(), (&columns, &target), registrar.as_ref(), (&mut before, &mut saved))
+        };
+        open(false).or_else(|error| {
+            let may_have_values = is_of_earlier_release && format!("{error:#}").contains(arrange::HAS_CHANGED);
+            let files = may_have_values.then(|| open(true).ok()).flatten().ok_or(error)?;
+            eprintln!(
+                "warning: an earlier release has rounded integers or kept NaN in the finished files. Until those are \
+                 deleted, the new ones are read in the same way"
+            );
+            anyhow::Ok(files)
+        })
     });
     let files = files.transpose()?;
     let order = files.as_ref().map(Files::order);
@@ -125,11 +132,14 @@ fn ingest(feed: &Feed, args: &Args, earlier: &mut Option<u64>) -> Result<bool> {
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(target.row_bytes() + 64));
     let mut backlog = Backlog::new(arrivals, start, registrar.clone(), Digests::of(&target));
     let (schema, names) = (target.clone(), registrar.clone());
+    let passed = before.records.saturating_sub(args.after);
     let reader = std::thread::spawn(move || {
         // Sending fails only when the command has already failed, or is about to begin again.
         let each = |record| drop(records.send(record));
         match files {
-            None => lines::read(std::io::stdin(), &schema, &columns, names.as_deref(), each),
+            None => {
+                lines::read(std::io::stdin(), &schema, &columns, names.as_deref(), passed, each)
+            }
             Some(files) => files.read(each),
         }
     });

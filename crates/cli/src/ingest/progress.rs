@@ -11,6 +11,7 @@ use super::batch::{Batch, Rules};
 use super::names::Registrar;
 use super::passing::Passing;
 use super::record::{Digests, Record};
+use super::removals::RemovalFields;
 
 /// The version of a progress without `whole_from`. With `rounds_once`, either version is one more.
 const VERSION: u8 = 2;
@@ -216,7 +217,11 @@ impl Backlog {
     /// Waits for one record, and adds as many of those that have already arrived as one write can hold.
     /// Returns them with what the progress will be once they are written, or `None` at the end of the
     /// input.
-    pub fn next_batch(&mut self, rules: Rules) -> Result<Option<(Batch, Progress)>> {
+    pub fn next_batch(
+        &mut self,
+        rules: Rules,
+        removals: Option<&RemovalFields>,
+    ) -> Result<Option<(Batch, Progress)>> {
         self.registrar.iter().for_each(|registrar| registrar.begin_writing());
         self.wait_for_next(u64::MAX, false)?;
         if self.held.is_empty() {
@@ -231,6 +236,12 @@ impl Backlog {
             let Some(record) = self.held.get_mut(place).filter(|it| batch.takes(it)) else { break };
             if self.registrar.as_ref().is_some_and(|it| it.has_stand_ins(record)) {
                 break;
+            }
+            if let Some(removals) = removals {
+                match removals.check_order(record.time(), record.known_at()) {
+                    Err(_) if place > 0 => break,
+                    checked => checked?,
+                }
             }
             batch.push(record);
             progress.add(record, self.digests, &self.group_ends);

@@ -5,7 +5,7 @@
 
 use anyhow::{Result, bail, ensure};
 use shoal_import::source::{Columns, KNOWN_AT};
-use shoal_types::is_same_name;
+use shoal_types::{Time, is_same_name};
 
 use super::target::Target;
 use crate::tables::{EDGE_ATTR, EDGE_ID};
@@ -27,7 +27,7 @@ pub struct RemovalFields {
 /// A field of a removal that is not being read.
 pub struct Unread<'a> {
     pub name: &'a str,
-    /// Whether it holds an integer or a timestamp, as an id or a time does.
+    /// Whether it has a digit, as an id or a time does.
     pub may_name_an_edge: bool,
 }
 
@@ -49,6 +49,27 @@ impl RemovalFields {
     pub fn time(&self, has: impl Fn(&str) -> bool) -> Option<&String> {
         let names = self.times.iter().filter(|it| !is_same_name(it, KNOWN_AT));
         names.filter(|_| self.edges_have_times).find(|it| has(it))
+    }
+
+    /// Refuses files whose ids or times are only in the names of their folders, as `is_there` says.
+    pub fn check_folders(&self, is_there: impl Fn(&str) -> bool) -> Result<()> {
+        match self.times.iter().map(String::as_str).chain([EDGE_ID]).find(|it| is_there(it)) {
+            Some(name) => bail!(
+                "{name} is only in the name of a folder, which is not read. Write it as a column of the files"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Refuses a time that nobody has named, if it is no earlier than its removal. It is then probably the removal's
+    /// own, and would match no edge.
+    pub fn check_order(&self, time: Option<Time>, known_at: Option<Time>) -> Result<()> {
+        ensure!(
+            self.is_time_named || time.zip(known_at).is_none_or(|(time, known_at)| time < known_at),
+            "nothing was removed by a record whose time is no earlier than its {KNOWN_AT}, and so may be that of the \
+             removal. Leave that out. If it says when the edge was made, name it with --time"
+        );
+        Ok(())
     }
 
     /// Refuses a removal that might take other edges than it names, or at another time. `time` is the field from

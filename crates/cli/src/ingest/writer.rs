@@ -65,7 +65,8 @@ impl Writer<'_> {
             };
             rules.digests_all =
                 rules.timed.is_some() && feed.client.level() >= Level::WHOLE_RECORDS;
-            let next = backlog.next_batch(rules).with_context(unwritten)?;
+            let next =
+                backlog.next_batch(rules, target.removals.as_ref()).with_context(unwritten)?;
             let Some((batch, mut after)) =
                 next.or_else(|| is_outdated().then(|| (Batch::new(rules), backlog.unmoved())))
             else {

@@ -55,7 +55,7 @@ pub struct Part {
     pub may_wait: bool,
     /// What [`Part::date`] was given.
     pub dating: Option<Dating>,
-    /// The least time that all feeds had reached before the write, if an idle one had left that behind the clock.
+    /// The time that its feed had reached before the write, if that was idle and is still behind the clock.
     pub floor: Option<Time>,
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,

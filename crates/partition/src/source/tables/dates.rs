@@ -10,7 +10,6 @@ use shoal_types::Time;
 use shoal_types::dating::read_known_at;
 
 use super::columns::{Columns, KNOWN_AT};
-use super::ids::{holds_integers, whole_number};
 use super::table::Table;
 use super::times::{is_zoned_timestamp, optional_times, unit_for};
 use crate::source::Place;
@@ -44,11 +43,11 @@ impl Table {
         Ok(zone)
     }
 
-    /// Whether a column holds integers or timestamps. Text counts if any of its first values is one.
+    /// Whether a column holds numbers or timestamps. Text counts if any of its first values has a digit.
     pub(super) fn holds_ids_or_times(&self, name: &str) -> Result<bool> {
         if self
             .types_of(name)
-            .any(|it| holds_integers(it) || (unit_for(it).is_some() && *it != DataType::Utf8))
+            .any(|it| it.is_numeric() || (unit_for(it).is_some() && *it != DataType::Utf8))
         {
             return Ok(true);
         }
@@ -133,7 +132,7 @@ pub(super) fn known_times(
     Ok(known)
 }
 
-/// Whether some text would be read as an edge's id or as a time.
+/// Whether some text may be an edge's id or a time.
 pub fn reads_as_id_or_time(text: &str) -> bool {
-    whole_number(text.as_bytes()).is_some() || is_zoned_timestamp(text).is_some()
+    text.contains(|it: char| it.is_ascii_digit())
 }

@@ -279,7 +279,14 @@ impl Tables {
         self.edges.table.unread().collect()
     }
 
-    /// Whether a column of the edges holds integers or timestamps.
+    /// Whether the edges at `location` have a column that is only in the names of their folders.
+    pub fn edges_have_folder_of(&self, location: &str, column: &str) -> bool {
+        let table = &self.edges.table;
+        !table.has(column)
+            && (table.has_folder_of(location, column) || folder_value(location, column).is_some())
+    }
+
+    /// Whether a column of the edges holds numbers, timestamps or text with digits.
     pub fn edges_have_ids_or_times_in(&self, column: &str) -> Result<bool> {
         self.edges.table.holds_ids_or_times(column)
     }

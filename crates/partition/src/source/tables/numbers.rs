@@ -119,8 +119,7 @@ impl Numbers {
         }
         let mut values = flatten(column, name, width, place)?;
         let own = own_dtype(column.data_type());
-        let fills_nan = self.casts.fill_nulls.is_some_and(|it| !it.is_nan());
-        if own == Some(self.dtype) && first_null(&values).is_none() && !fills_nan {
+        if own == Some(self.dtype) && first_null(&values).is_none() && !self.casts.fills_nan() {
             let (data, size) = (values.to_data(), self.dtype.bytes());
             return Ok(data.buffers()[0]
                 .slice_with_length(data.offset() * size, data.len() * size)
