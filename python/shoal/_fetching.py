@@ -22,6 +22,7 @@ from ._plan import Plan, Step, Timing
 from ._schema import Group
 from .errors import (
     ClampWarning,
+    ErasedNode,
     Error,
     InvalidArgument,
     RetryWarning,
@@ -29,7 +30,7 @@ from .errors import (
     UnknownNode,
     warn,
 )
-from .graph import live_graph
+from .graph import Snapshot, live_graph
 from .reader import REFRESH_SECONDS, Features
 from .results import Loaded
 
@@ -176,7 +177,7 @@ class Fetcher:
 
     def take(self, queue: _native.Loader, step: Step, request: Request) -> tuple[Loaded, _lag.Read]:
         """The next batch of `queue`, for which `ask` returned `request`, and how fresh it is."""
-        inputs = self._inputs
+        inputs, erased = self._inputs, set[int]()
         for attempt in itertools.count(1):
             # A state with a newer epoch may have been loaded since the queue was made.
             queue.advance_to(self.min_epoch)
@@ -190,17 +191,20 @@ class Fetcher:
                 if known is None:
                     inputs.explain(error)
                     raise
+                if isinstance(error, ErasedNode) and isinstance(inputs.graph, Snapshot):
+                    erased.update(error.ids)
             queue = self.new_queue()
             queue.advance_to(live_graph(inputs.graph)._client.seen())
             request = self.ask(queue, step._replace(positions=known))
             request = replace(request, skipped=len(step.positions) - len(known))
+        fields["erased"] += max(len(erased), request.erased)
         read = _lag.Read.of(fields["epoch"], fields["lag"])
         self.min_epoch = max(self.min_epoch, read.epoch)
         if queue.has_reached_limit() and not self._has_warned_of_clamping:
             self._has_warned_of_clamping = True
             problem = (
-                "some features reach the limit of this dtype. float16 turns those beyond ±65,504"
-                " into infinity, and 8-bit rows clamp those beyond ±448"
+                "some features reach the limit of this dtype. float16 clamps those beyond ±65,504,"
+                " and 8-bit rows those beyond ±448"
             )
             warn(ClampWarning(f'{problem}: scale the features, or use dtype="bfloat16"'))
         scale = 1.0 if step.weight is None else step.weight * len(request.positions)
@@ -273,6 +277,8 @@ class Loop(Steps[Loaded]):
         """
         if not self.has_begun:
             plan = self._plan
+            if plan.swap_guard:
+                plan.swap_guard.check()
             has_moved = (self.planned.start, self.planned.seed) != (plan.course.next, plan.seed)
             if has_moved or plan.has_sampler_with_epochs:
                 self._ahead = None
@@ -377,6 +383,8 @@ class Loop(Steps[Loaded]):
             return self._fetch()
         if self._fetcher.has_gained_groups(ahead.groups, batch.epoch):
             return self._fetch()
+        if self._plan.swap_guard:
+            self._plan.swap_guard.note_lag(batch.lag)
         self._reported_lag = batch.lag
         # The wait for the first batch is ignored, since fetching more batches ahead would not
         # shorten it.

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _pairs, _seeds
 from ._checks import Ids
+from ._listing import NEVER, Extent, Roll
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
@@ -33,6 +34,8 @@ class Request:
     """The time of each of `seeds`, one type after another."""
     seed: int
     skipped: int = 0
+    erased: int = 0
+    """How many of a snapshot's nodes it would have had, if they had not been erased."""
 
 
 class Nodes:
@@ -50,16 +53,21 @@ class Nodes:
         labels: ArrayLike | None,
         disjoint: bool,
         skip_unknown: bool,
+        allow_erased: bool,
         timeout: float | None,
         is_named: bool | None = None,
     ) -> None:
         self.graph, self.skips_unknown = graph, skip_unknown
+        # Whether a batch goes on without an erased node that the script has not named as a seed.
+        self.outlives_erasures = allow_erased or isinstance(graph, Graph)
         self._is_disjoint, self._timeout = disjoint, timeout
         self.nodes, input_nodes = _seeds.read_type(graph, input_nodes)
         self._mask_length: int | None = None
-        self.counts: list[int] = []  # How many of all nodes each partition has, if they are seeds.
+        self.are_all = input_nodes is None  # Whether the script has left the seeds to the loader.
+        self.extent = Extent([])  # If so, what finds them again.
         if input_nodes is None:
-            self.seeds, self.counts = _seeds.list_nodes(self.nodes)
+            self.extent = (roll := self.nodes.roll()).whole()
+            self.seeds = roll.ids(self.extent)
         else:
             given = _seeds.read_input_nodes(self.nodes, input_nodes, skip_unknown)
             self.seeds, self._mask_length = given
@@ -73,6 +81,8 @@ class Nodes:
         self._labels = None if labels is None else _checks.array("labels", labels).copy()
         if self._labels is not None:
             self.check_labels(self._labels.shape)
+        # Seeds cannot be listed anew if the script has given something for each by its position.
+        self.may_list_again = self.are_listed and labels is None and self.has_one_time()
 
     def __len__(self) -> int:
         return len(self.seeds)
@@ -97,27 +107,34 @@ class Nodes:
         """Whether all inputs have the same time, or none has any."""
         return self.times is None or bool((self.times == self.times[:1]).all())
 
-    def list_again(self, snapshot: Snapshot) -> None:
-        """Makes the seeds all the nodes of a snapshot. They must have no labels, and one time."""
-        self.seeds, self.counts = _seeds.list_nodes(self.nodes._replace(graph=snapshot))
+    def list_again(self, roll: Roll, extent: Extent) -> None:
+        """Makes the seeds another list of all nodes. They must have no labels, and one time."""
+        self.seeds, self.extent = roll.ids(extent), extent
         self.times = None if self.times is None else np.resize(self.times[:1], len(self.seeds))
 
     def communities(self, graph: Graph | Snapshot) -> tuple[NDArray[np.uint32], bool]:
-        """The community of each seed in `graph`, and whether all seeds have one."""
+        """The community of each seed in `graph`, and whether every rank will find the same.
+
+        An erased seed keeps the one that it had.
+        """
         self._awaited.look_up(np.arange(len(self)), self._timeout, surely=True)
         nodes = self.nodes._replace(graph=graph)
-        communities, known = np.zeros(len(self), np.uint32), 0
-        for some in _seeds.pages(np.arange(len(self))):
-            if self.skips_unknown:
-                some = some[_seeds.exist(nodes, self.seeds[some], None, self._timeout)]
+        found = _seeds.communities(nodes, self.seeds, self._timeout)
+        if not (unknown := found == NEVER).any():
+            return found.astype(np.uint32), True
+        if isinstance(graph, Snapshot) or self.are_all or self.skips_unknown:
+            ids, erased = self.lasting_seeds(), nodes.remains()
+            found = erased.fill(found, ids, erased.communities)
+            unknown = found == NEVER
+        if unknown.any() and not (self.skips_unknown or self.are_all):
             try:
-                ids = (nodes.node_type, self.seeds[some])
-                communities[some] = graph.community(ids, timeout=self._timeout)
+                ids = self.seeds[unknown][: _seeds.IDS_PER_CALL]
+                graph.community((nodes.node_type, ids), timeout=self._timeout)
             except UnknownNode as error:
                 self.explain(error)
                 raise
-            known += len(some)
-        return communities, known == len(self)
+            return self.communities(graph)
+        return np.where(unknown, 0, found).astype(np.uint32), self.are_all and not unknown.any()
 
     def explain(self, error: UnknownNode) -> None:
         """Makes an error name nodes by their strings, unless the inputs were given as integers."""
@@ -137,7 +154,13 @@ class Nodes:
 
     def to_retry(self, request: Request, attempt: int) -> Ids | None:
         """The inputs to ask for again after a request has met an unknown node, or None to fail."""
-        return self.keep_known(request) if self.skips_unknown else None
+        if self.skips_unknown:
+            return self.keep_known(request)
+        if not (self.are_all and self.outlives_erasures):
+            return None
+        # A node that is newer than its seed's time is still an error.
+        exists = _seeds.exist(self.nodes, self.seeds[request.positions], None, self._timeout)
+        return None if exists.all() else request.positions[exists]
 
     def keep_known(self, request: Request) -> Ids:
         """The inputs of a request whose nodes exist."""

@@ -21,6 +21,8 @@ class Read(NamedTuple):
     epoch: int
     complete_at: float
     """The epoch has every write that was acknowledged before this time."""
+    erased: int = 0
+    """For a snapshot's answer, the last erasure that it is known to heed."""
 
     @classmethod
     def of(cls, epoch: int, lag: float) -> "Read":

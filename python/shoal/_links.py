@@ -1,6 +1,7 @@
 """The inputs of a loader when they are pairs of nodes, for `shoal.torch.LinkNeighborLoader`."""
 
 import math
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,13 +10,14 @@ from numpy.typing import NDArray
 from . import _pairs, _seeds
 from ._checks import Ids
 from ._inputs import Nodes, Request
+from ._listing import NEVER
 from ._schema import EdgeType
 from ._seeds import Population
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
 
-# How often a negative that is known to have gone idle is drawn again for one request.
+# How often a negative that is known to have gone is drawn again for one request.
 REDRAWS = 16
 # If a batch fails this often, most negatives have gone idle, and all of them are looked up again.
 ATTEMPTS_BEFORE_LOOK_UP = 10
@@ -36,26 +38,26 @@ class Negatives(NamedTuple):
     created: Times | None = None
     """If the pairs have times, when each of `ids` was created, in ascending order."""
     are_all: bool = False
-    """Whether `ids` stands for all nodes, so that one which has gone idle is no mistake."""
+    """Whether `ids` stands for all nodes, so that one which has gone is no mistake."""
     gone: frozenset[int] = frozenset()
-    """Those of `ids` that batches have found to have gone idle."""
+    """Those of `ids` that batches have found to have gone idle, or to have been erased."""
 
     def draw(
         self, random: "np.random.RandomState", seed: int, end: int, count: int, times: Times | None
-    ) -> Ids:
-        """Draws the sources (`end` 0) or the destinations (1).
+    ) -> tuple[Ids, frozenset[int]]:
+        """Draws the sources (`end` 0) or the destinations (1), and says which gone nodes it met.
 
         Only the nodes that have gone are drawn again. A whole new draw would meet others.
         """
         weights = (self.src_weights, self.dst_weights)[end]
         drawn = _draw(random, self, weights, count, times)
-        if self.gone:
+        if met := self.gone and self.gone.intersection(drawn.tolist()):
             random = np.random.RandomState([*divmod(seed, 2**32), end])
             for _ in range(REDRAWS):
                 if not (places := [at for at, it in enumerate(drawn.tolist()) if it in self.gone]):
                     break
                 drawn[places] = _draw(random, self, weights, count, times)[places]
-        return drawn
+        return drawn, met
 
     def select(self, places: Ids) -> "Negatives":
         """A copy that has only the nodes at these places in `ids`, in this order."""
@@ -110,15 +112,23 @@ class Pairs(Nodes):
     def _look_up(self, node_type: str, how: Negatives) -> Negatives:
         """Asks the graph about the negatives, and leaves out those that it lacks.
 
+        Those that have been erased from a snapshot stay, so that the others are drawn as before.
+
         If the pairs have times, the result is in order of creation, so that the nodes which existed
         at a time come first. Those that are older than every pair keep their order, since a graph
         forgets when the nodes from before its window were created.
         """
         nodes = Population(self.graph, node_type)
         if self.times is None:
-            return how.select(np.flatnonzero(_seeds.exist(nodes, how.ids, None, self._timeout)))
-        created = _seeds.created(nodes, how.ids, self._timeout)
-        kept = created != _seeds.NEVER
+            created = np.where(_seeds.exist(nodes, how.ids, None, self._timeout), 0, NEVER)
+        else:
+            created = _seeds.created(nodes, how.ids, self._timeout)
+        if isinstance(self.graph, Snapshot) and (created == NEVER).any():
+            erased = nodes.remains()
+            created = erased.fill(created, how.ids, erased.created)
+        kept = created != NEVER
+        if self.times is None:
+            return how.select(np.flatnonzero(kept))
         if not (kept.all() or self.skips_unknown or how.are_all):
             try:
                 self.graph.created((node_type, how.ids[~kept][:1]), timeout=self._timeout)
@@ -134,31 +144,43 @@ class Pairs(Nodes):
         src, dst = [self.seeds[positions]], [self._dst[positions]]
         times = None if self.times is None else self.times[positions]
         types = self.nodes.node_type, self._dst_nodes.node_type
+        gone: set[tuple[str, int]] = set()
         if how := self._negatives.get(types[1]):
             random = np.random.RandomState(divmod(seed, 2**32))
             count = math.ceil(len(positions) * how.amount)
-            if how.is_binary:
-                src.append(self._negatives[types[0]].draw(random, seed, 0, count, times))
-            dst.append(how.draw(random, seed, 1, count, times))
+            for end in (0, 1) if how.is_binary else (1,):
+                drawn, met = self._negatives[types[end]].draw(random, seed, end, count, times)
+                (src, dst)[end].append(drawn)
+                gone.update((types[end], it) for it in met)
         seeds, times = _pairs.ends_by_type(self._key, src, dst, times)
-        return self._request_seeds(positions, seeds, times, seed)
+        request = self._request_seeds(positions, seeds, times, seed)
+        return replace(request, erased=len(gone)) if isinstance(self.graph, Snapshot) else request
 
     def to_retry(self, request: Request, attempt: int) -> Ids | None:
-        """Also forgets the request's negatives that the live graph has dropped as idle."""
-        optional = [of for of, how in self._negatives.items() if self.skips_unknown or how.are_all]
+        """Also forgets the request's negatives that have gone idle or been erased."""
+        is_live = isinstance(self.graph, Graph)
+        optional = [
+            of
+            for of, how in self._negatives.items()
+            if self.outlives_erasures and (self.skips_unknown or how.are_all or not is_live)
+        ]
         if not (optional or self.skips_unknown):
             return None
         known = self.keep_known(request)
         if len(known) < len(request.positions):
             return known if self.skips_unknown else None
-        for of in optional if isinstance(self.graph, Graph) else ():
+        for of in optional:
             how = self._negatives[of]
-            if attempt % ATTEMPTS_BEFORE_LOOK_UP:
+            if not is_live:
+                # A negative that the snapshot never had is still an error.
+                erased = Population(self.graph, of).remains().ids
+                how = how._replace(gone=frozenset(erased.tolist()))
+            elif attempt % ATTEMPTS_BEFORE_LOOK_UP:
                 how = how._replace(gone=how.gone.union(self._unknown(request, of).tolist()))
             else:
                 how = self._look_up(of, how._replace(gone=frozenset()))
             self._negatives[of] = how
-        return known
+        return known if is_live or optional else None
 
     def _unknown(self, request: Request, node_type: str) -> Ids:
         """The request's seeds of one type that do not exist."""

@@ -19,7 +19,9 @@ from . import _checks, _cursors, _dealing, _native, _seeds, _times
 from ._checks import Ids
 from ._course import Course, Place, Progress
 from ._inputs import Nodes, digest
+from ._listing import Extent, last_erasure
 from ._outlook import Outlook
+from ._swaps import SwapGuard
 from .errors import InvalidArgument
 from .graph import Graph, Snapshot, live_graph
 
@@ -119,10 +121,16 @@ class Plan:
         self._are_cursors_chosen = time_cursors is not None
         # Whether it has resumed a job that began before there were cursors, and so keeps to one.
         self._is_before_cursors = False
-        self._read_communities(inputs.graph)
+        inputs.may_list_again &= sampler is None
         self.join(job)
+        if self.is_shared and inputs.may_list_again and last_erasure(inputs.graph):
+            # Ranks that start on either side of an erasure must list the same nodes.
+            inputs.list_again(roll := inputs.nodes.roll(), roll.whole(since=0))
+        self._read_communities(inputs.graph)
         if self.is_shared:
             self._refuse_a_deal_that_may_change()
+        # Only ranks that are given `rank=` are known by now. Others compare their graphs.
+        self.swap_guard = SwapGuard(inputs.graph) if job.world_size > 1 else None
         # If a pass is resumed part of the way through, the state that it is resumed from. The pass
         # must go on with the same shares, even if the ranks are now on other hosts.
         self._resumed: Mapping[str, Any] = {}
@@ -211,7 +219,7 @@ class Plan:
         place, listed = Place(state["pass"], state["batch"]), state.get("listed")
         deal, ours, listings = self._describe_deal(), self._describe_listing({}), []
         if listed and ours and listed["type"] == ours["type"]:
-            count, ranks = sum(listed["counts"][-1]), self.job.world_size
+            count, ranks = listed.get("nodes", sum(listed["counts"][-1])), self.job.world_size
             if not 0 < place.step < self.steps_for(-(-count // ranks)):
                 # No part of a pass is left, so it does not matter which nodes the pass had.
                 place = place._replace(step=len(self) if place.step else 0)
@@ -220,7 +228,7 @@ class Plan:
             elif state["deal"] == deal and len(listed["counts"]) == 1:
                 state, listings = {**state, "listed": ours}, [self.inputs.seeds]
             else:
-                listings = [_seeds.list_nodes(self.inputs.nodes, it)[0] for it in listed["counts"]]
+                listings = self._find_again(_extents(listed))
                 deal = self._describe_deal(np.flatnonzero(np.isin(self.inputs.seeds, listings[-1])))
         elif listed and len(listed["counts"]) > 1:
             raise InvalidArgument("the state is of a loader of all nodes: leave input_nodes out")
@@ -235,6 +243,14 @@ class Plan:
         self.seed, self._resumed = state["seed"], dict(state) if place.step else {}
         self._listings = listings
         self.course.resume(place, state.get("is_sure", True))
+
+    def _find_again(self, extents: list[Extent]) -> list[Ids]:
+        """The nodes that a pass had. Those that have been erased get their places back."""
+        inputs, roll = self.inputs, self.inputs.nodes.roll()
+        if inputs.may_list_again and extents[-1].since < inputs.extent.since:
+            inputs.list_again(roll, roll.covering([*extents, inputs.extent]))
+            self._read_communities(inputs.graph)
+        return [roll.ids(it) for it in extents]
 
     def _restore_cursors(self, saved: int | None) -> None:
         """A state that names no number of cursors has one, and a default gives way to that."""
@@ -255,7 +271,9 @@ class Plan:
     def deal_as_of(self, snapshot: Snapshot) -> None:
         """Asks the graph again for what the deal depends on, at an epoch that all ranks use."""
         if self.inputs.are_listed:
-            self.inputs.list_again(snapshot)
+            roll = self.inputs.nodes._replace(graph=snapshot).roll()
+            since = self.inputs.extent.since if self._listings else None
+            self.inputs.list_again(roll, roll.whole(since))
         self._read_communities(snapshot)
 
     def order(self, number: int, among: Ids | None = None) -> Ids:
@@ -356,8 +374,9 @@ class Plan:
         if not isinstance(graph, Graph):
             return
         imported = graph._schema.node_types[self.inputs.nodes.node_type].imported_nodes
+        counts, since = self.inputs.extent
         is_as_imported = graph._client.seen() <= 1 or (
-            len(self.inputs) == imported and not graph._drops_idle
+            (sum(counts), since) == (imported, 0) and not graph._drops_idle
         )
         if self.inputs.are_listed and not is_as_imported:
             problem = "this graph's nodes change, so the ranks may list different ones"
@@ -432,9 +451,14 @@ class Plan:
         """If a pass is over all the nodes that the live graph had, what finds those again."""
         if not self.inputs.are_listed or self.sampler is not None or not self.job.shares_inputs:
             return None
-        now, earlier = self.inputs.counts, (resumed.get("listed") or {}).get("counts", [])
-        counts = [*(it for it in earlier if it != now), now]
-        return {"type": self.inputs.nodes.node_type, "counts": counts}
+        now, earlier = self.inputs.extent, _extents(resumed.get("listed") or {})
+        extents = [*(it for it in earlier if it != now), now]
+        return {
+            "type": self.inputs.nodes.node_type,
+            "nodes": len(self.inputs),
+            "counts": [it.counts for it in extents],
+            "since": [it.since for it in extents],
+        }
 
     def _describe_deal(self, among: Ids | slice = ALL) -> dict[str, Any]:
         """The settings that decide which inputs a step holds, except the random seed."""
@@ -451,6 +475,14 @@ class Plan:
             "locality": f"{self.locality} {layout if is_shared else None}",
             "time_slice": self._describe_slices(among),
         }
+
+
+def _extents(listed: Mapping[str, Any]) -> list[Extent]:
+    """The lists that a state names. Those of earlier releases have no erased nodes."""
+    counts = listed.get("counts", [])
+    if "since" not in listed:
+        return [Extent(it) for it in counts]
+    return [Extent(*it) for it in zip(counts, listed["since"], strict=True)]
 
 
 class Pass(Progress):

@@ -93,9 +93,15 @@ class Relation(NamedTuple):
     merges_repeats: bool
     is_reverse: bool
     widths: list[int]
-    weight: str | None
+    weighed_by: tuple[str, int] | None
+    """The name of its weight, and where that is among the attributes."""
     added: int | None
     """Its first epoch, if it was added to the live graph or to the one that this is a copy of."""
+
+    @property
+    def weight(self) -> str | None:
+        """What `weight_attr` calls its weight."""
+        return None if self.weighed_by is None else self.weighed_by[0]
 
     def attributes(self) -> Group:
         """Its attributes, as if they were a group of features."""

@@ -9,8 +9,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _checks, _dealing, _native
+from . import _checks, _dealing, _listing, _native
 from ._checks import Ids
+from ._listing import NEVER, Remains, Roll
 from ._names import NO_ID, Names
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
@@ -21,8 +22,6 @@ EDGE_FIELDS = ("time", "edge_attr", "e_id")
 
 NAMES_PER_CALL = 2**16
 IDS_PER_CALL = 2**18
-# This is later than any valid time.
-NEVER = 2**63 - 1
 
 
 class Population(NamedTuple):
@@ -38,6 +37,14 @@ class Population(NamedTuple):
     @property
     def table(self) -> int:
         return self.graph._schema.node_types[self.node_type].table
+
+    def roll(self) -> Roll:
+        """Reads the places of all of them."""
+        return Roll(self.graph, self.table)
+
+    def remains(self, *, surely: bool = True) -> Remains:
+        """See `_listing.remains`."""
+        return _listing.remains(self.graph, self.table, surely=surely)
 
 
 def read_type(graph: Graph | Snapshot, input_nodes: Any) -> tuple[Population, Any]:
@@ -65,13 +72,28 @@ def read_ids(nodes: Population, name: str, value: Any, lenient: bool = False) ->
     found = [np.empty(0, np.int64)]
     for start in range(0, len(given), NAMES_PER_CALL):
         page, deadline = given[start : start + NAMES_PER_CALL], nodes.names.deadline(None)
-        ids = nodes.names.ids(name, page, deadline, lenient=lenient)
-        if lenient and nodes.names.exist and isinstance(nodes.graph, Snapshot):
-            # A string may have got its id after the snapshot's epoch. Treat such a string as
-            # unknown, so that the snapshot always gives the same result.
-            ids = np.where(exist(nodes, ids, None, None), ids, NO_ID)
-        found.append(ids)
+        if nodes.names.exist and isinstance(nodes.graph, Snapshot):
+            found.append(_ids_in_snapshot(nodes, name, page, lenient))
+        else:
+            found.append(nodes.names.ids(name, page, deadline, lenient=lenient))
     return np.concatenate(found)
+
+
+def _ids_in_snapshot(nodes: Population, name: str, page: Any, lenient: bool) -> Ids:
+    """The ids that some strings had in a snapshot, whatever has become of the strings since."""
+    deadline = nodes.names.deadline(None)
+    ids = nodes.names.ids(name, page, deadline, lenient=True).copy()
+    # A string may have got its id after the snapshot's epoch.
+    absent = np.flatnonzero(~exist(nodes, ids, None, None) if lenient else ids == NO_ID)
+    if len(absent) and len(erased := nodes.remains(surely=False).ids):
+        likely = nodes.names.likely_ids(name, [page[at] for at in absent], deadline)[0]
+        ids[absent] = likely
+        absent = absent[~np.isin(likely, erased)]
+    if lenient:
+        ids[absent] = NO_ID
+    elif len(absent) and nodes.names.are_in(page[:1]):
+        ids[absent] = nodes.names.ids(name, [page[at] for at in absent], deadline)
+    return ids
 
 
 class Awaited:
@@ -122,24 +144,9 @@ def pages(ids: Ids) -> list[Ids]:
 
 
 def all_ids(nodes: Population) -> Ids:
-    """The id of every node, in ascending order, so that the partitioning does not show."""
-    return list_nodes(nodes)[0]
-
-
-def list_nodes(nodes: Population, counts: list[int] | None = None) -> tuple[Ids, list[int]]:
-    """`all_ids`, and how many of them each partition has.
-
-    With the `counts` of an earlier call it gives that call's ids, unless nodes have been dropped.
-    """
-    snapshot = nodes.graph if isinstance(nodes.graph, Snapshot) else nodes.graph.snapshot()
-    limits = counts or [sys.maxsize] * snapshot.graph.num_partitions
-    parts = [
-        np.concatenate([np.empty(0, np.int64), *snapshot._ids_in(nodes.table, partition)])[:limit]
-        for partition, limit in zip(range(snapshot.graph.num_partitions), limits, strict=False)
-    ]
-    ids = np.concatenate(parts)
-    ids.sort()
-    return ids, list(map(len, parts))
+    """The id of every node, in ascending order. A snapshot's has those that were erased since."""
+    roll = nodes.roll()
+    return roll.ids(roll.whole())
 
 
 def exist(
@@ -162,6 +169,13 @@ def created(nodes: Population, ids: Ids, timeout: float | None) -> Times:
     """When each node was created, or `NEVER` if the graph does not have it."""
     return _of_known(
         lambda some: nodes.graph.created((nodes.node_type, some), timeout=timeout), ids
+    )
+
+
+def communities(nodes: Population, ids: Ids, timeout: float | None) -> Ids:
+    """Each node's community, or `NEVER` if the graph does not have it."""
+    return _of_known(
+        lambda some: nodes.graph.community((nodes.node_type, some), timeout=timeout), ids
     )
 
 

@@ -195,7 +195,6 @@ def sampling(
         "time_window": None if window is None else span("time_window", window, unit),
         "last": strategy == "last",
         "just_before": False,
-        "allow_erased": False,
     }
 
 

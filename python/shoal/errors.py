@@ -109,7 +109,7 @@ class LagWarning(UserWarning):
 
 
 class ClampWarning(UserWarning):
-    """A loader's `dtype` may have lost features: 8 bits reached ±448, or float16 infinity."""
+    """A loader's `dtype` may have lost features: 8 bits reached ±448, or float16 ±65,504."""
 
 
 class LateWarning(UserWarning):

@@ -102,7 +102,7 @@ def connect(
     }
     min_epoch, mark = unstamp(min_epoch, history)
     min_epoch = 0 if min_epoch is None else _checks.integer("min_epoch", min_epoch)
-    return Graph(settings, min_epoch, mark)
+    return Graph(settings | {"has_history": mark is not None}, min_epoch, mark)
 
 
 class Graph(Reader):

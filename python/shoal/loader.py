@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
-from . import _checks, _native, _prefetch, _seeds, _times
+from . import _checks, _native, _prefetch, _seeds
 from ._fetching import Fetcher, Loop
 from ._inputs import Nodes
 from ._links import Links, Pairs
@@ -43,7 +43,8 @@ class Loader:
             graph with types, `time_window` defaults to half the shortest window among the
             relations that are sampled.
         weight_attr: As for `Graph.sample`.
-        allow_erased: As for `Graph.sample`, but only `skip_unknown` leaves out a seed.
+        allow_erased: As for `Graph.sample`. It also draws another negative for an erased one. Only
+            `skip_unknown` leaves out a seed that `input_nodes` names.
         skip_unknown: Leaves out of a batch the seeds that the graph does not have, or did not have
             yet at their time. `skipped` counts them, on each batch and on the loader.
         labels: One label for each entry of `input_nodes`.
@@ -148,20 +149,17 @@ class Loader:
             with suppress(Unavailable):
                 graph._refresh(REFRESH_SECONDS)
         groups = graph._with_groups(features, None, list, graph._names.deadline(timeout))
-        sampling = {
-            "fanouts": by_relation,
-            "timeout": timeout,
+        # All that decides a batch's contents, but for its seeds and the groups of features.
+        self._options: dict[str, Any] = {
+            "time_window": time_window,
+            "temporal_strategy": temporal_strategy,
             "weight_attr": weight_attr,
-            **_times.sampling(
-                input_time is not None,
-                time_window,
-                temporal_strategy,
-                disjoint,
-                induced,
-                graph.time_unit,
-            ),
+            "disjoint": disjoint,
+            "induced": induced,
+            "allow_erased": allow_erased,
         }
-        graph._schema.check_weight(sampling)
+        sampling = graph._sampling(fanouts, input_time is not None, **self._options)
+        sampling["timeout"] = timeout
         if input_time is not None and time_window is None:
             sampling["time_window"] = _default_time_window(graph, by_relation, timeout)
         kind: type[Nodes] = Pairs if isinstance(input_nodes, Links) else Nodes
@@ -172,10 +170,10 @@ class Loader:
             labels=labels,
             disjoint=sampling["disjoint"],
             skip_unknown=_checks.flag("skip_unknown", skip_unknown),
+            allow_erased=sampling["allow_erased"],
             timeout=timeout,
         )
         sampling["just_before"] = inputs.is_just_before
-        sampling["allow_erased"] = _checks.flag("allow_erased", allow_erased)
         self.plan = Plan(
             inputs,
             job,

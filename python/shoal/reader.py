@@ -209,8 +209,8 @@ class Reader:
             features: The names of the groups to fetch, or a dict of them by node type. True means
                 `x`, and False none.
             dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type, which halves
-                the bytes on the network and in the cache. `"float8_e4m3fn"` halves them again, and
-                clamps to ±448. By default, rows come as they are stored.
+                the bytes on the network and in the cache. `"float8_e4m3fn"` halves them again. A
+                value beyond the type's range is clamped. By default, rows come as they are stored.
             sampler: The name of the sampling algorithm. A name means the same algorithm in every
                 release. See `docs/draw.md`.
             missing: With `"zeros"`, a seed that is unknown, or does not exist yet at its
@@ -223,13 +223,17 @@ class Reader:
         self._reach(min_epoch, deadline)
         lists = seeds.items() if isinstance(seeds, Mapping) else [seeds]
         named = [("seeds", *self._schema.split("seeds", it)) for it in lists]
-        has_times = input_time is not None
-        how = _times.sampling(
-            has_times, time_window, temporal_strategy, disjoint, induced, self.time_unit
+        how = self._sampling(
+            fanouts,
+            input_time is not None,
+            time_window=time_window,
+            temporal_strategy=temporal_strategy,
+            weight_attr=weight_attr,
+            disjoint=disjoint,
+            induced=induced,
+            allow_erased=allow_erased,
         )
-        how["weight_attr"] = weight_attr
-        how["allow_erased"] = _checks.flag("allow_erased", allow_erased)
-        draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
+        draw = self._drawing(how, seed, features, dtype, sampler, missing, deadline)
 
         def read(ids: list[Ids]) -> tuple[dict[str, Any], list[bool]]:
             times = self._input_time(input_time, sum(map(len, ids)))
@@ -276,15 +280,18 @@ class Reader:
         self._reach(min_epoch, deadline)
         key, types = self._schema.relation(edge_type).key, self._schema.node_types
         named = [("src", types[key[0]], src), ("dst", types[key[2]], dst)]
-        how = _times.sampling(
-            time is not None, time_window, temporal_strategy, disjoint, induced, self.time_unit
+        how = self._sampling(
+            fanouts,
+            time is not None,
+            time_window=time_window,
+            temporal_strategy=temporal_strategy,
+            weight_attr=weight_attr,
+            disjoint=disjoint,
+            induced=induced,
+            allow_erased=False,
         )
-        how |= {"just_before": time is not None, "weight_attr": weight_attr}
-        if time is not None and time_window is None:
-            sampled = self._schema.fanouts(fanouts)
-            windows = self._client.rules(self._epoch)[1]
-            how["time_window"] = self._schema.default_time_window(sampled, windows)
-        draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
+        how["just_before"] = time is not None
+        draw = self._drawing(how, seed, features, dtype, sampler, missing, deadline)
 
         def read(ids: list[Ids]) -> tuple[_pairs.Paired, list[bool]]:
             count = len(ids[0])
@@ -400,10 +407,33 @@ class Reader:
         """Where the window begins, which no edge is older than. None without a window."""
         return self._by_relation(self._source.horizons()) if self._has_time else self.window
 
+    def _sampling(
+        self,
+        fanouts: Fanouts,
+        has_times: bool,
+        *,
+        time_window: Any,
+        temporal_strategy: Any,
+        weight_attr: Any,
+        disjoint: Any,
+        induced: Any,
+        allow_erased: Any,
+    ) -> dict[str, Any]:
+        """Checks the options of sampling, for every way of getting a batch.
+
+        None has a default, so that no caller can forget one.
+        """
+        how = _times.sampling(
+            has_times, time_window, temporal_strategy, disjoint, induced, self.time_unit
+        )
+        how["fanouts"], how["weight_attr"] = self._schema.fanouts(fanouts), weight_attr
+        how["allow_erased"] = _checks.flag("allow_erased", allow_erased)
+        self._schema.check_weight(how)
+        return how
+
     def _drawing(
         self,
         how: dict[str, Any],
-        fanouts: Fanouts,
         seed: Any,
         features: Features,
         dtype: Any,
@@ -412,8 +442,6 @@ class Reader:
         deadline: Deadline,
     ) -> Callable[[list[tuple[str, Ids]], bytes | None], dict[str, Any]]:
         """Checks a batch's options. The result draws its fields, from seeds by type and times."""
-        how = how | {"fanouts": self._schema.fanouts(fanouts)}
-        self._schema.check_weight(how)
         only = DISJOINT_SAMPLER if how["disjoint"] else SAMPLER
         only = only if how["weight_attr"] is None else WEIGHTED_SAMPLER
         if sampler is not None and _checks.text("sampler", sampler) != only:

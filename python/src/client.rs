@@ -415,7 +415,10 @@ impl Source {
             (sampling.recipe()?, sampling::seeds(&seeds), times.map(call::ids));
         let sample =
             TypedSample { zeros_for_missing, ..recipe.sample(&seeds, times.as_deref(), seed) };
-        let mut batch = call(py, sampling.timeout, |call| self.0.sample_typed(&sample, call))?;
+        let mut batch = call(py, sampling.timeout, |call| match recipe.time_rules.just_before {
+            true => self.0.sample_pairs(sample, call),
+            false => self.0.sample_typed(&sample, call),
+        })?;
         let missing = std::mem::take(&mut batch.missing);
         let fields = results::batch(py, batch)?;
         fields.set_item("missing", missing).map(|()| fields)

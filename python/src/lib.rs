@@ -8,6 +8,7 @@ mod additions;
 mod assembly;
 mod balance;
 mod call;
+mod changes;
 mod client;
 mod columns;
 mod fields;
@@ -27,6 +28,7 @@ mod native {
     use crate::{
         assembly::Loan,
         balance::{Balancer, pieces},
+        changes::{erased_places, has_its_name, last_erasure},
         client::{Client, Feeding, Snapshot, Source},
         columns::{convert_numbers, convert_texts, find_columns},
         loader::Loader,

@@ -24,7 +24,7 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
             it.repeats == Repeats::Merge,
             it.reverse_of.is_some(),
             widths(&it.attributes),
-            it.weight.as_ref().map(|it| &it.name),
+            it.weight.as_ref().map(|it| (&it.name, it.index)),
             it.added.map(|it| it.epoch.0),
         )
     });

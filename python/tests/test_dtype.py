@@ -76,10 +76,8 @@ def test_every_kind_of_value_is_narrowed_as_pytorch_does(start_cluster, tmp_path
     assert torch.equal(got[~x.isnan()], expected[~x.isnan()])
     assert (got[x.isnan()] & 0x7F == 0x7F).all()
     for dtype in (torch.float32, torch.float16, torch.bfloat16):
-        got, expected = (
-            torch.from_numpy(graph.features(ids, dtype=dtype).x).view(dtype),
-            x.to(dtype),
-        )
+        got, most = torch.from_numpy(graph.features(ids, dtype=dtype).x).view(dtype), torch.finfo(dtype).max
+        expected = torch.where(x.isinf(), x, x.float().clamp(-most, most)).to(dtype)
         assert torch.equal(got.isnan(), x.isnan())
         assert torch.equal(*(it[~x.isnan()].view(torch.uint8) for it in (got, expected)))
 
@@ -101,8 +99,8 @@ def test_a_loader_gives_the_true_8_bit_type_and_warns_once_at_its_limit(graph, n
     assert [warning.category for warning in caught] == [shoal.ClampWarning]
 
 
-def test_a_loader_warns_when_float16_makes_a_feature_infinite(graph, new_ids):
-    ids, x = new_ids(1), np.full((1, graph.dim), 65_504, np.float32)
+def test_float16_clamps_a_finite_feature_and_a_loader_warns_of_it(graph, new_ids):
+    ids, x = new_ids(1), np.full((1, graph.dim), 65_480, np.float32)
     graph.write(ids=ids, x=x)
     loader = shoal.Loader(graph, [], ids, dtype="float16")
     with warnings.catch_warnings():
@@ -110,8 +108,11 @@ def test_a_loader_warns_when_float16_makes_a_feature_infinite(graph, new_ids):
         assert np.isfinite(next(iter(loader)).x).all()
     x[0, -1] = -70_000
     graph.write(ids=ids, x=x)
-    with pytest.warns(shoal.ClampWarning, match="infinity"):
-        list(loader)
+    with pytest.warns(shoal.ClampWarning, match="65,504"):
+        [batch] = loader
+    scored = graph.sample(ids, [], dtype="float16"), graph.features(ids, dtype="float16")
+    for it in (batch, *scored, graph.sample_pairs(ids, ids, [], dtype="float16")):
+        assert it.x[0, -1] == -65_504
 
 
 @pytest.mark.parametrize("same_host", [True, False])

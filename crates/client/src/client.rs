@@ -161,6 +161,21 @@ impl Client {
         self.cluster.confirm_name(self.deadline(call))
     }
 
+    /// Whether the name that this client was given is still its graph's, which it is not after a swap.
+    pub fn has_its_name(&self, call: &Call) -> Result<bool, Error> {
+        let options = Options { mark: None, ..self.options().clone() };
+        let (addresses, process) = (self.addresses().join(","), self.cluster.process.get());
+        let (connections, dialer) = (&process.connections, &self.cluster.dialer);
+        let deadline = self.deadline(call);
+        let found = discover(&addresses, &options, connections, dialer, Proof::Certain, deadline)?;
+        Ok(found.schema.graph == self.cluster.schema.graph)
+    }
+
+    /// The last erasure that an answer must heed if it is handed over now. It asks the servers if no read has lately.
+    pub fn erasure_to_heed(&self, call: &Call) -> Result<Epoch, Error> {
+        self.reader(call).last_erasure(Wanted::Newest(Epoch::IMPORT))
+    }
+
     /// Goes on with the graph that was found, although its name [could not be confirmed](Self::confirm_name).
     /// It is for rescuing a graph whose catalog is lost for good. Returns whether the name was in doubt.
     pub fn accept_unconfirmed_name(&self) -> bool {

@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use shoal_protocol::reads::MOST_REMOVALS;
+use shoal_protocol::reads::{MOST_ERASED, MOST_REMOVALS};
 use shoal_protocol::version::Level;
 use shoal_protocol::{Error, edge_data};
 use shoal_types::dating::RemovalAhead;
-use shoal_types::{Handle, PartitionId, Schema, Time};
+use shoal_types::{Epoch, Handle, PartitionId, Schema, Time};
 
 use crate::read::Reader;
 use crate::{Call, Snapshot, Source};
@@ -62,6 +62,18 @@ impl LastWrites {
     pub fn are_exact(&self) -> bool {
         self.are_exact.load(Relaxed)
     }
+}
+
+/// A node whose place in [`Snapshot::ids`] has -1.
+pub struct ErasedPlace {
+    /// Its integer id.
+    pub id: i64,
+    /// As in [`Source::created`].
+    pub created: Time,
+    /// As in [`Source::community`].
+    pub community: u32,
+    /// The epoch that erased it, which may be before the snapshot's.
+    pub erased: Epoch,
 }
 
 /// Some edges.
@@ -145,6 +157,31 @@ impl Snapshot {
             .iter()
             .map(|it| if it.is_blank() { -1 } else { ids.next().unwrap_or(-1) })
             .collect())
+    }
+
+    /// What is left of the nodes for which [`Snapshot::ids`] gives -1, in the same order. It is `None` if the cluster's
+    /// upgrade is not finished, so that its servers may not be able to tell.
+    pub fn erased_places(
+        &self,
+        partition: PartitionId,
+        call: &Call,
+    ) -> Result<Option<Vec<ErasedPlace>>, Error> {
+        check_partition(self, partition)?;
+        let (client, mut all, mut from) = (self.client(), Vec::new(), 0);
+        if !client.has_level(Level::STEADY_LISTINGS, client.deadline(call)) {
+            return Ok(None);
+        }
+        loop {
+            let page = client.reader(call).erased_places(self.epoch(), partition, from)?;
+            for &[node, id, created, erased] in &page {
+                let community = client.schema().community_of(Handle(node as u64));
+                all.push(ErasedPlace { id, created, community, erased: Epoch(erased as u64) });
+                from = node as u64 + 1;
+            }
+            if page.len() < MOST_ERASED {
+                return Ok(Some(all));
+            }
+        }
     }
 
     /// A partition's share of the edges, in at least one page. Every edge is in one partition's share.

@@ -91,4 +91,4 @@ pub use segment::SegmentWriter;
 pub use shoal_types::*;
 pub use time::ahead::NewEntries;
 pub use time::waitlist::Wait;
-pub use view::{Draw, Rows, Subgraphs, Trail, View};
+pub use view::{Draw, ErasedPlace, Rows, Subgraphs, Trail, View};

@@ -158,6 +158,8 @@ shoal_wire::message! {
 
 /// The most that an answer to [`Work::Removals`] has.
 pub const MOST_REMOVALS: usize = 1 << 12;
+/// The most that an answer to [`Work::Erased`] has.
+pub const MOST_ERASED: usize = 1 << 12;
 
 /// What a call asks for each node, and so what the body of a chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -247,6 +249,13 @@ pub enum Work {
         /// The most to give.
         limit: u32,
     },
+    /// Returns a range of the nodes for which [`Work::Scan`] gives blanks, in the same order, up to [`MOST_ERASED`] of
+    /// them. Each has four numbers: its handle, its id, the time of its creation, and the epoch that erased it. The piece has
+    /// one placeholder node.
+    Erased {
+        /// The least handle to give.
+        from: u64,
+    },
 }
 shoal_wire::oneof! {
     Work {
@@ -254,6 +263,7 @@ shoal_wire::oneof! {
         6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit, 1270: with_removed, 270: knows_removals }, 8: RowStarts,
         9: Versions { 1: from, 2: limit, 3: with_waits }, 10: Clock, 11: Degrees, 12: Created,
         13: LastWrites { 1: is_exact }, 270: Removals { 1: from, 2: limit },
+        470: Erased { 1: from },
     }
 }
 
@@ -271,7 +281,7 @@ impl Work {
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Degrees => CHUNK_NODES,
             Self::Scan { .. } | Self::Lists { .. } | Self::LastWrites { .. } => CHUNK_NODES,
-            Self::Removals { .. } => CHUNK_NODES,
+            Self::Removals { .. } | Self::Erased { .. } => CHUNK_NODES,
             Self::RowStarts | Self::Created | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
         }
     }

@@ -77,7 +77,7 @@ class BaseLoader:
         options = _arguments.loader_options(given, times)
         if self._local is not None:
             time_attr = given.get("time_attr")
-            _same_graph.check(self._local, self.graph, time_attr)
+            _same_graph.check(self._local, self.graph, time_attr, given.get("weight_attr"))
             self._repeated_edges = _same_graph.RepeatedEdges(self._local, self.graph, time_attr)
         is_directed = given.get("directed", True) and not options.get("induced")
         self._subgraph_type = _arguments.subgraph_type(self._subgraph_type, is_directed)
@@ -94,15 +94,15 @@ class BaseLoader:
         self._loader, plan, inputs = loader, loader.plan, loader.plan.inputs
         loader.fetcher.has_own_buffers = self._delivery.pins
         loader.fetcher.device_cache_bytes = self._delivery.cache_bytes
-        # Seeds cannot be listed anew if the script has given something for each by its position.
-        is_positional = has_labels or plan.sampler is not None or not inputs.has_one_time()
-        self._may_list_again = inputs.are_listed and not is_positional
+        inputs.may_list_again &= not has_labels
         self.batch_size, self.sampler = plan.batch_size, plan.sampler
         self._comparison: _ranks.Comparison | None = None
         self._given_job = (loader.rank, loader.world_size) if "rank" in options else None
         self._is_on_its_own = "rank" in options and not (
             self._is_balanced and loader.world_size > 1
         )
+        if not self._is_on_its_own:
+            plan.swap_guard = None
         self._publish()
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -210,7 +210,7 @@ class BaseLoader:
         if self._is_on_its_own or self._comparison is not None:
             return
         plan, graph = self._loader.plan, live_graph(self.graph)
-        inputs, settings = _describe_inputs(plan, self._may_list_again)
+        inputs, settings = _describe_inputs(plan)
         names = ("batch_size", "shuffle", "drop_last", "locality", "seed", "time_slice")
         settings |= {"balance": self._is_balanced, **{name: getattr(plan, name) for name in names}}
         settings["time_cursors"] = plan.time_cursors
@@ -286,12 +286,12 @@ class BaseLoader:
         return data if self.transform is None else self.transform(data)
 
 
-def _describe_inputs(plan: Plan, may_list_again: bool) -> tuple[Ids, dict[str, Any]]:
+def _describe_inputs(plan: Plan) -> tuple[Ids, dict[str, Any]]:
     """A number for each of a loader's inputs, and what ranks must have in common to share them."""
     inputs = plan.inputs
     drawn = slice(None) if plan.sampler is None else plan.order(0)
     numbers = inputs.fingerprints()[drawn]
-    nodes = f"all nodes {inputs.nodes.node_type}" if may_list_again else digest(numbers)
+    nodes = f"all nodes {inputs.nodes.node_type}" if inputs.may_list_again else digest(numbers)
     if inputs.times is None:
         times = None
     elif inputs.has_one_time():

@@ -28,10 +28,16 @@ class Entries(NamedTuple):
     src: Ids
     dst: Ids
     time: NDArray[Any] | None
+    weight: NDArray[np.float32] | None
+
+    def take(self, index: NDArray[Any]) -> "Entries":
+        return self._make(None if it is None else it[index] for it in self)
 
     def hashes(self) -> Hashes:
         mixed = np.zeros(len(self.src), np.uint64)
-        for column in (it for it in self if it is not None):
+        # Adding zero makes -0.0 the same as 0.0.
+        bits = None if self.weight is None else (self.weight + np.float32(0)).view(np.uint32)
+        for column in (it for it in (*self[:3], bits) if it is not None):
             mixed += column.astype(np.int64, copy=False).view(np.uint64) + np.uint64(1)
             mixed *= np.uint64(0x9E3779B97F4A7C15)
             mixed ^= mixed >> np.uint64(32)
@@ -54,7 +60,7 @@ def are_in(snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, own: 
     question = str(snapshot.history), snapshot.epoch, relation.key, total
     if question not in _found_alike:
         is_read = (degrees > 0) & ~is_hub
-        pages = _read(snapshot, relation, ids[is_read], degrees[is_read], own.time is not None)
+        pages = _read(snapshot, relation, ids[is_read], degrees[is_read], own)
         if relation.window is None:
             are_alike = sum(int(it.sum()) for it in pages) % 2**64 == total
         else:
@@ -67,8 +73,9 @@ def are_in(snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, own: 
 
 
 def _read(
-    snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, with_times: bool
+    snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, like: Entries
 ) -> Iterator[Hashes]:
+    """Hashes the graph's entries, with the columns that `like` has."""
     key, page_of = relation.key, np.cumsum(degrees + 1) // PAGE
     for page in np.split(ids, np.flatnonzero(np.diff(page_of)) + 1) if len(ids) else ():
         batch: Any = snapshot.sample(
@@ -77,4 +84,7 @@ def _read(
         nodes, relations = batch._parts()
         edges = relations[key]
         src, dst = (nodes[of].n_id[at] for of, at in zip(key[::2], edges.edge_index, strict=True))
-        yield Entries(src, dst, edges.time if with_times else None).hashes()
+        times, weights = None if like.time is None else edges.time, None
+        if like.weight is not None and relation.weighed_by:
+            weights = edges.edge_attr[:, relation.weighed_by[1]]
+        yield Entries(src, dst, times, weights).hashes()

@@ -1,12 +1,14 @@
 """Checks each batch of a worker process as PyG's loader hands it to the trainer.
 
 Workers make their batches ahead of time, so a batch may be older than what the trainer's client has
-seen or written since, or staler than `max_lag` allows. Such a batch is made again in the trainer's
-process. Others count as seen, and their `lag` includes the time that they have waited.
+seen or written since, from before an erasure, or staler than `max_lag` allows. Such a batch is made
+again in the trainer's process. Others count as seen, and their `lag` includes the time that they
+have waited. With or without workers, a batch of the live graph is also made again if one of its
+nodes is erased between its sample and its rows.
 
 PyG runs none of a remote backend's code at that moment, and has no hook for it. So importing this
 module wraps the method with which `NodeLoader`, `LinkLoader` and `ZipLoader` make their iterators.
-The wrapper leaves every loader alone but one whose workers sample a graph of Shoal's.
+The wrapper leaves every loader alone but one that samples a graph of Shoal's.
 """
 
 import copy
@@ -18,7 +20,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from contextvars import ContextVar
 from types import FrameType, FunctionType, ModuleType, SimpleNamespace
-from typing import Any
+from typing import Any, TypeVar
 
 from torch.utils.data import DataLoader
 from torch_geometric.loader import LinkLoader, NodeLoader, ZipLoader
@@ -27,9 +29,14 @@ from torch_geometric.sampler import BaseSampler
 
 from .. import _lag
 from .._lag import Read
-from ..errors import EpochExpired, UnknownNode
+from .._listing import last_erasure
+from ..errors import EpochExpired, Erased, UnknownNode
 from ..graph import Graph, Snapshot, live_graph
 
+# How often in a row a batch of the live graph may lose a node between its sample and its rows.
+MAX_ERASURES = 100
+
+T = TypeVar("T")
 Collate = Callable[[Any], Any]
 # The batch's positions in the loader's input, what each sampler read, and the batch. The last two
 # are `None` if a worker could not make it.
@@ -80,6 +87,13 @@ def _parts(held: Any) -> Iterable[Any]:
     return () if issubclass(kind, type | ModuleType | FrameType) else gc.get_referents(held)
 
 
+def _has_stores(loader: Any) -> bool:
+    """Whether a loader reads its rows from a remote backend."""
+    if isinstance(loader, ZipLoader):
+        return any(map(_has_stores, loader.loaders))
+    return isinstance(loader.data, tuple)
+
+
 def _samplers(loader: Any) -> list[Any]:
     """Those of a loader's samplers that are Shoal's."""
     if isinstance(loader, ZipLoader):
@@ -121,8 +135,8 @@ def _make_in_worker(collate: Collate, samplers: list[Any], index: Any) -> Made:
     IS_CHECKED_WORKER.set()
     try:
         return _make(collate, samplers, index)
-    except UnknownNode:
-        # The trainer may yet create the node before it asks for this batch.
+    except (UnknownNode, Erased):
+        # The trainer may yet create the node before it asks for this batch, or read a later epoch.
         return index, None, None
 
 
@@ -131,7 +145,7 @@ def _make_again(collate: Collate, samplers: list[Any], index: Any) -> Made:
     try:
         for sampler in samplers:
             sampler._reading.floor = live_graph(sampler.graph)._client.seen()
-        with suppress(EpochExpired, UnknownNode):
+        with suppress(EpochExpired, Erased, UnknownNode):
             return _make(collate, samplers, index)
     finally:
         for sampler in samplers:
@@ -145,10 +159,41 @@ def _live_reads(samplers: list[Any], made: Made) -> list[tuple[Graph, Read]]:
     return [(it.graph, read) for it, own in of_each if isinstance(it.graph, Graph) for read in own]
 
 
+def _is_outdated(graph: Graph | Snapshot, read: Read) -> bool:
+    """Whether the trainer has seen a later epoch, or the answer may have an erased node."""
+    if isinstance(graph, Snapshot):
+        return read.erased < last_erasure(graph)
+    graph._client.advance_to(last_erasure(graph))
+    return read.epoch < graph._client.seen()
+
+
+def _past_erasures(samplers: list[Any], first: Callable[[], T], again: Callable[[], T]) -> T:
+    """Makes a batch, and makes it again for as long as the live graph loses one of its nodes."""
+    is_live = any(isinstance(it.graph, Graph) for it in samplers)
+    for _ in range(MAX_ERASURES if is_live else 0):
+        with suppress(Erased):
+            return first()
+        first = again
+    return first()
+
+
+def _make_without_workers(loader: Any, samplers: list[Any], index: Any) -> Any:
+    def make() -> Any:
+        batch = loader.collate_fn(index)
+        return batch if loader.filter_per_worker else loader.filter_fn(batch)
+
+    return _past_erasures(samplers, make, make)
+
+
 def _hand_over(loader: Any, samplers: list[Any], made: Made) -> Any:
+    finish = functools.partial(_finish, loader, samplers)
+    return _past_erasures(samplers, lambda: finish(made), lambda: finish((made[0], None, None)))
+
+
+def _finish(loader: Any, samplers: list[Any], made: Made) -> Any:
     index, reads, _ = made
-    live = _live_reads(samplers, made)
-    if reads is None or any(read.epoch < graph._client.seen() for graph, read in live):
+    of_each = zip(samplers, reads or [], strict=False)
+    if reads is None or any(_is_outdated(it.graph, read) for it, own in of_each for read in own):
         made = _make_again(loader.collate_fn, samplers, index)
     for is_newest in (False, True):
         made = _make(loader.collate_fn, samplers, index) if is_newest else made
@@ -174,9 +219,12 @@ def _wrap(loader_type: Any) -> None:
 
     @functools.wraps(get_plain_iterator)
     def get_iterator(loader: Any) -> Any:
-        if loader.num_workers == 0 or not (samplers := _samplers(loader)):
+        if not ((loader.num_workers or _has_stores(loader)) and (samplers := _samplers(loader))):
             return get_plain_iterator(loader)
         for_workers = copy.copy(loader)
+        if loader.num_workers == 0:
+            for_workers.collate_fn = functools.partial(_make_without_workers, loader, samplers)
+            return DataLoader._get_iterator(for_workers)
         for_workers.collate_fn = functools.partial(_make_in_worker, loader.collate_fn, samplers)
         made = DataLoader._get_iterator(for_workers)
         return DataLoaderIterator(made, functools.partial(_hand_over, loader, samplers))

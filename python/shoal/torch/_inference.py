@@ -13,13 +13,14 @@ from typing import Any
 import numpy as np
 import torch
 import torch_geometric.loader
+from numpy.typing import NDArray
 from torch_geometric.data import Data
 from torch_geometric.nn.models.basic_gnn import BasicGNN
 from torch_geometric.utils import to_edge_index, to_torch_csr_tensor
 
 from .. import _seeds
 from .._checks import Ids
-from ..errors import EpochExpired, InvalidArgument
+from ..errors import EpochExpired, Erased, InvalidArgument, UnknownNode
 from ..graph import Graph, Snapshot
 from ._tensors import rows_tensor
 from .loader import NeighborLoader
@@ -30,8 +31,8 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
 
     `x` has their features in that order, and each batch's `n_id` has positions in it.
 
-    If `reader` is an epoch of the live graph and expires, the rest is read from the live graph.
-    Nodes that are newer than `ids` are then left out, and one that has gone idle has no neighbors.
+    If `reader` is an epoch of the live graph and expires or loses a node, the rest is read from the
+    live graph. Nodes that are newer than `ids` are then left out. One that has gone has no neighbors.
     """
 
     def __init__(
@@ -63,7 +64,7 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
                 for data in self._batches(left):
                     left = left[self._given.batch_size :]
                     yield data
-            except EpochExpired:
+            except (EpochExpired, Erased):
                 if self._reader is self._given.graph:
                     raise
                 self._reader = self._given.graph
@@ -80,9 +81,10 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
             features=has_transform and inner.fetcher._features,
             seed=inner.plan.seed,
             retry_for=inner.fetcher.retry_for,
-            skip_unknown=isinstance(self._reader, Graph),
+            skip_unknown=_goes_on(loader),
             rank=0,
             world_size=1,
+            **inner._options,
             **_reading(loader),
         )
         # Only a transform can use the other attributes of the user's `Data`. It is not compared
@@ -109,8 +111,15 @@ def _reading(loader: NeighborLoader) -> dict[str, Any]:
     return {"dtype": fetcher._dtype, "timeout": fetcher._sampling["timeout"]}
 
 
+def _goes_on(loader: NeighborLoader) -> bool:
+    """Whether the loader goes on without a seed that has been erased or has gone idle."""
+    inputs = loader._loader.plan.inputs
+    is_live = isinstance(loader.graph, Graph)
+    return is_live or inputs.skips_unknown or (inputs.are_all and inputs.outlives_erasures)
+
+
 def _of_data(loader: NeighborLoader, data: Data) -> tuple[_AllNodes, Ids]:
-    _require_all(loader, ids := np.arange(data.num_nodes))
+    _require_all(loader._loader.plan.inputs.seeds, ids := np.arange(data.num_nodes))
     return _AllNodes(loader, loader.graph, ids, data.x), ids
 
 
@@ -121,33 +130,60 @@ def _of_graph(loader: NeighborLoader) -> tuple[_AllNodes, Ids]:
     """
     graph, inputs = loader.graph, loader._loader.plan.inputs
     snapshot = graph if isinstance(graph, Snapshot) else graph.snapshot()
-    ids, seeds = _seeds.all_ids(_seeds.Population(snapshot, "")), inputs.seeds
+    ids, seeds = np.sort(np.concatenate([np.empty(0, np.int64), *snapshot.ids()])), inputs.seeds
     if isinstance(loader.data, Data):
-        _require_all(loader, np.arange(loader.data.num_nodes))
-    else:
-        _require_all(loader, ids[np.isin(ids, seeds)] if inputs.are_listed else ids)
+        _require_all(seeds, np.arange(loader.data.num_nodes))
+    elif not inputs.are_all:
+        erased = np.setdiff1d(inputs.nodes.remains(surely=False).ids, ids)
+        _require_all(seeds[~np.isin(seeds, erased)], ids)
+    ids = np.union1d(ids, seeds)
     x = np.concatenate([_features(loader, snapshot, it) for it in _seeds.pages(ids)])
     return _AllNodes(loader, snapshot, ids, rows_tensor(x)), np.searchsorted(ids, seeds)
 
 
 def _features(loader: NeighborLoader, snapshot: Snapshot, ids: Ids) -> Any:
-    """The `x` of some nodes. If the epoch has expired, that of the live graph, or else zeros."""
-    try:
-        return snapshot.features(ids, **_reading(loader)).x
-    except EpochExpired:
-        if not isinstance(loader.graph, Graph):
-            raise
-        newest = loader.graph.snapshot()
-    exists = _seeds.exist(_seeds.Population(newest), ids, None, _reading(loader)["timeout"])
-    known: Any = newest.features(ids[exists], **_reading(loader)).x
+    """The `x` of some nodes, or zeros for those that have gone.
+
+    If an epoch of the live graph has expired, they are read from the live graph.
+    """
+    reader: Graph | Snapshot = snapshot
+    exists = np.ones(len(ids), np.bool_)
+    while True:
+        try:
+            known: Any = reader.features(ids[exists], **_reading(loader)).x
+            break
+        except EpochExpired:
+            if reader is loader.graph:
+                raise
+            reader = loader.graph
+        except UnknownNode as error:
+            if not _goes_on(loader):
+                raise
+            exists &= ~np.isin(ids, error.ids)
+        except Erased:
+            # A node was erased during the read. The next one names it.
+            if not _goes_on(loader):
+                raise
+    if exists.all():
+        return known
     x = np.zeros((len(ids), known.shape[1]), known.dtype)
     x[exists] = known
     return x
 
 
-def _require_all(loader: NeighborLoader, ids: Ids) -> None:
-    if not np.array_equal(loader._loader.plan.inputs.seeds, ids):
+def _require_all(seeds: Ids, ids: Ids) -> None:
+    if not np.array_equal(seeds, ids):
         raise InvalidArgument("inference needs all nodes: make a loader without input_nodes")
+
+
+def _are_erased(loader: NeighborLoader) -> NDArray[np.bool_]:
+    """Which of the loader's seeds have been erased by now."""
+    inputs = loader._loader.plan.inputs
+    are_erased = np.isin(inputs.seeds, inputs.nodes.remains(surely=False).ids)
+    if isinstance(loader.graph, Graph) and are_erased.any():  # Some may have been created anew.
+        timeout = _reading(loader)["timeout"]
+        are_erased[are_erased] = ~_seeds.exist(inputs.nodes, inputs.seeds[are_erased], None, timeout)
+    return are_erased
 
 
 _plain_inference = BasicGNN.inference
@@ -173,7 +209,10 @@ def _inference(self: Any, loader: Any, *args: Any, **kwargs: Any) -> Any:
         # As in PyG, the first layer's input does not pass the transform, which may have widened it.
         batches.data.x = batches.data.x.to(weight.dtype)
     out = _plain_inference(self, batches, *args, **kwargs)
-    return out if len(places) == len(out) else out[places]
+    out = out if len(places) == len(out) else out[places]
+    # The rows were read at the start, and nothing that came of an erased node's is handed over.
+    out[torch.from_numpy(_are_erased(loader))] = 0
+    return out
 
 
 BasicGNN.inference = _inference

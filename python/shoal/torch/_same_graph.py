@@ -32,13 +32,13 @@ from ._stores import (
 EDGES_TO_TRACE = 32
 
 
-def check(data: Local, graph: Graph | Snapshot, time_attr: str | None) -> None:
-    """Raises unless both have the same nodes and edges, at the times that `time_attr` names.
+def check(data: Local, graph: Graph | Snapshot, time_attr: str | None, weight_attr: Any) -> None:
+    """Raises unless both have the same nodes and edges, with the times and weights that are named.
 
     A graph with a window may have fewer nodes and fewer neighbors, since old ones expire.
     """
     snapshot = graph if isinstance(graph, Snapshot) else live_graph(graph).snapshot()
-    if problem := _difference(data, snapshot, time_attr):
+    if problem := _difference(data, snapshot, time_attr, weight_attr):
         raise InvalidArgument(
             f"data and graph= are not the same graph: {problem}. Batches take their edges from"
             " graph=, so import the very Data that you pass, such as the training split. If the"
@@ -46,7 +46,7 @@ def check(data: Local, graph: Graph | Snapshot, time_attr: str | None) -> None:
         )
 
 
-def _difference(data: Local, snapshot: Snapshot, time_attr: str | None) -> str | None:
+def _difference(data: Local, snapshot: Snapshot, time_attr: str | None, weight_attr: Any) -> str | None:
     schema, of_nodes, of_edges = snapshot._schema, node_stores(data), edge_stores(data)
     if of_nodes.keys() != schema.node_types.keys():
         ours, theirs = (
@@ -70,14 +70,14 @@ def _difference(data: Local, snapshot: Snapshot, time_attr: str | None) -> str |
             return f"{title(name)} has {count} nodes, and the graph has {len(ids[name])}"
     for key, relation in schema.relations.items():
         if key in listed and (
-            problem := _of_edges(data, relation, snapshot, ids[key[2]], time_attr)
+            problem := _of_edges(data, relation, snapshot, ids[key[2]], time_attr, weight_attr)
         ):
             return problem
     return None
 
 
 def _of_edges(
-    data: Local, relation: Relation, snapshot: Snapshot, ids: Ids, time_attr: str | None
+    data: Local, relation: Relation, snapshot: Snapshot, ids: Ids, time_attr: str | None, weight_attr: Any
 ) -> str | None:
     """Compares the edges of one relation. `ids` are the graph's nodes of its target type."""
     key, where, own = relation.key, title(relation.key), store(data, relation.key)
@@ -93,28 +93,41 @@ def _of_edges(
     of_ends = [node_times(it, store(data, it), time_attr) for it in key[::2]]
     times = edge_times(key, own, time_attr, pairs, of_ends)
     count, problem = store(data, key[2]).num_nodes or 0, f"{sizes}, which are not its edges' ends"
-    for entries in _possible_entries(pairs, times, relation):
+    weights = _weights(own, weight_attr) if weight_attr == relation.weight else None
+    for entries in _possible_entries(_entries.Entries(pairs[0], pairs[1], times, weights), relation):
         if agree(degrees, np.bincount(entries[1], minlength=count)[ids]).all():
             if _entries.are_in(snapshot, relation, ids, degrees, entries):
                 return None
             problem = f"{where} has other edges than the graph"
             if times is not None:
                 problem += f", or other times: time_attr={time_attr!r} must name the imported ones"
+            if weights is not None:
+                problem += f", or other weights: {where}.{weight_attr} must have the imported ones"
     return problem
 
 
-def _possible_entries(pairs: Ids, times: Any, relation: Relation) -> Iterator[_entries.Entries]:
+def _weights(own: Any, name: str | None) -> NDArray[np.float32] | None:
+    """The weights of a store's edges, if it has any, as the graph would keep them."""
+    if name is None or name not in own:
+        return None
+    values = own[name].float() if isinstance(own[name], torch.Tensor) else own[name]
+    weights = _checks.array(name, values).astype(np.float32).ravel()
+    if len(weights) != own.num_edges:
+        raise InvalidArgument(f"weight_attr={name!r} must name one number for each edge of data")
+    return weights
+
+
+def _possible_entries(edges: _entries.Entries, relation: Relation) -> Iterator[_entries.Entries]:
     """The neighbors that these edges give. An undirected edge may be among them once or twice."""
     for is_mirrored in [False] if relation.is_directed else [False, True]:
-        ends, own = pairs, times
+        own = edges
         if is_mirrored:
-            mirrored = pairs[0] != pairs[1]
-            ends = np.concatenate([pairs, pairs[::-1, mirrored]], axis=1)
-            own = None if times is None else np.concatenate([times, times[mirrored]])
+            back = edges._replace(src=edges.dst, dst=edges.src).take(edges.src != edges.dst)
+            both = zip(edges, back, strict=True)
+            own = edges._make(None if a is None else np.concatenate([a, b]) for a, b in both)
         if relation.merges_repeats:
-            ends, first = np.unique(ends, axis=1, return_index=True)
-            own = None if own is None else own[first]
-        yield _entries.Entries(ends[0], ends[1], own)
+            own = own.take(np.unique(np.stack(own[:2]), axis=1, return_index=True)[1])
+        yield own
 
 
 class RepeatedEdges:

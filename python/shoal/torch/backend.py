@@ -29,6 +29,7 @@ from torch_geometric.sampler import (
 
 from .. import _checks, _pairs, _seeds
 from .._lag import Read
+from .._listing import last_erasure
 from .._schema import PLAIN_EDGES
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
@@ -263,6 +264,7 @@ class NeighborSampler(CheckedSampler):
         seed = int(torch.randint(2**63 - 1, ()))
         found = {name: _pairs.distinct(_checks.ids("seeds", ids)) for name, ids in seeds.items()}
         distinct = {name: ids for name, (ids, _) in found.items()}
+        erased = last_erasure(self.graph) if isinstance(self.graph, Snapshot) else 0
         batch = self._reader(seeds).sample(distinct, self.num_neighbors, seed, features=False)
         schema = self.graph._schema
         later = schema.unasked(self._grown, [schema.node_types[name].table for name in seeds])
@@ -273,7 +275,7 @@ class NeighborSampler(CheckedSampler):
         fields = {"nodes": nodes, "edges": edges}
         for name, (_, places) in found.items():
             fields = _seeds.repeat_seeds(fields, name, places)
-        read = Read.of(batch.epoch, batch.lag)
+        read = Read.of(batch.epoch, batch.lag)._replace(erased=erased)
         if (reads := self._present_reading().reads) is not None:
             reads.append(read)
 

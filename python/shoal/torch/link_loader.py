@@ -163,7 +163,7 @@ class LinkNeighborLoader(BaseLoader):
                 how.dst_weight if name == dst else None,
             ]
             of_src, of_dst = (_cumulative(weight, len(pool)) for weight in weights)
-            are_all = given.get(name) is None and isinstance(self.graph, Graph)
+            are_all = given.get(name) is None
             by_type[name] = Negatives(
                 how.is_binary(), how.amount, pool, of_src, of_dst, are_all=are_all
             )

@@ -86,10 +86,12 @@ class NeighborLoader(BaseLoader):
         super().__init__(data, graph, subgraph_type, transform, delivery)
         options = self._options(kwargs | {"input_time": input_time}, balance, "input_time")
         (_, self._type), seeds = _seeds.read_type(self.graph, input_nodes)
-        if seeds is None and self._local is not None:
+        are_all = seeds is None
+        if are_all and self._local is not None:
             seeds = torch.arange(store(self._local, self._type).num_nodes)
         fanouts = _arguments.fanouts(num_neighbors, self.graph)
         loader = Loader(self.graph, fanouts, (self._type, seeds), **options)
+        loader.plan.inputs.are_all = are_all
         self._labels = None if labels is None else labels_tensor("labels", labels)
         if self._labels is not None:
             loader.plan.inputs.check_labels(self._labels.shape)

@@ -21,7 +21,7 @@ fn nearest_in_8_bits(value: f32) -> u8 {
     sign | if value.is_nan() { 0x7f } else { number(value.abs().min(448.0), 3, -6) as u8 }
 }
 
-/// The bits of the nearest 16-bit float that has this many bits after its binary point.
+/// The bits of the nearest 16-bit float that has this many bits after its binary point. It is finite if the value is.
 fn nearest(value: f32, fraction_bits: i32) -> u16 {
     let sign = u16::from(value.is_sign_negative()) << 15;
     let (one, infinity) = (1 << fraction_bits, 0x7fff >> fraction_bits << fraction_bits);
@@ -30,7 +30,8 @@ fn nearest(value: f32, fraction_bits: i32) -> u16 {
         return sign | infinity | (one / 2) | payload;
     }
     let least = 2 - (1 << (14 - fraction_bits));
-    sign | number(value.abs(), fraction_bits, least).min(infinity.into()) as u16
+    let most = infinity - u16::from(value.is_finite());
+    sign | number(value.abs(), fraction_bits, least).min(most.into()) as u16
 }
 
 /// Numbers the non-negative floats of a format in order of size, and returns the number of the one
@@ -59,9 +60,9 @@ mod tests {
     fn known_values() {
         let half = |value| nearest(value, 10);
         let values = [1.0, -2.0, 65504.0, 65520.0, 2f32.powi(-24), 2f32.powi(-25), 2049.0, 2051.0];
-        assert_eq!(values.map(half), [0x3c00, 0xc000, 0x7bff, 0x7c00, 1, 0, 0x6800, 0x6802]);
+        assert_eq!(values.map(half), [0x3c00, 0xc000, 0x7bff, 0x7bff, 1, 0, 0x6800, 0x6802]);
         let values = [1.0, 257.0, 259.0, f32::MAX, f32::NEG_INFINITY, f32::NAN];
-        assert_eq!(values.map(|x| nearest(x, 7)), [0x3f80, 0x4380, 0x4382, 0x7f80, 0xff80, 0x7fc0]);
+        assert_eq!(values.map(|x| nearest(x, 7)), [0x3f80, 0x4380, 0x4382, 0x7f7f, 0xff80, 0x7fc0]);
         let values =
             [1.0, 17.0, 19.0, 448.0, f32::NEG_INFINITY, 2f32.powi(-9), 2f32.powi(-10), f32::NAN];
         assert_eq!(values.map(nearest_in_8_bits), [0x38, 0x58, 0x5a, 0x7e, 0xfe, 1, 0, 0x7f]);

@@ -344,8 +344,7 @@ impl Drop for Loader {
 impl Shared {
     /// The last erasure that a batch must heed.
     fn last_erasure(&self, order: &Order, interrupted: &dyn Fn() -> bool) -> Result<Epoch, Error> {
-        let (client, call) = (self.source.client(), self.request(order, interrupted)?.1);
-        client.reader(&call).last_erasure(Wanted::Newest(Epoch::IMPORT))
+        self.source.client().erasure_to_heed(&self.request(order, interrupted)?.1)
     }
 
     fn fetch(&self, order: &Order, interrupted: &dyn Fn() -> bool) -> Result<TypedBatch, Error> {

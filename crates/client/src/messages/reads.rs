@@ -13,6 +13,7 @@ use shoal_protocol::proto::{
 use shoal_types::{Epoch, Group, NodeType, Schema, TableId, Time};
 
 use crate::options::Deadline;
+use crate::read::Wanted;
 use crate::{At, Buffer, Call, Client, Lag, Source, Subgraphs, TimeRules, TypedSample};
 
 type Seeds = Vec<(TableId, Vec<i64>)>;
@@ -43,12 +44,7 @@ impl Client {
             call,
             |Asked { source, seeds, groups, times, zeros_for_missing }, call| {
                 let subgraphs = match times {
-                    Some(times) => {
-                        let window = rules.window.or_else(|| {
-                            request.pairs.as_ref().and_then(|_| loaders_window(source, &fanouts))
-                        });
-                        Subgraphs::AsOf(times, TimeRules { window, ..rules })
-                    }
+                    Some(times) => Subgraphs::AsOf(times, rules),
                     None if request.disjoint => Subgraphs::Disjoint,
                     None => Subgraphs::Shared,
                 };
@@ -65,7 +61,10 @@ impl Client {
                     allow_erased: request.allow_erased,
                     zeros_for_missing,
                 };
-                let batch = source.sample_typed(&sample, call)?;
+                let batch = match pairs {
+                    Some(_) => source.sample_pairs(sample, call),
+                    None => source.sample_typed(&sample, call),
+                }?;
                 let schema = self.known_schema();
                 let types = sampled.iter().flat_map(|it| std::iter::repeat_n(it.0, it.1.len()));
                 let missing =
@@ -188,14 +187,30 @@ impl Client {
         )
     }
 
-    /// Looks up what a request names, and has `read` answer it and say which seeds are missing.
+    /// Has `read` answer a request. That a node is unknown is an answer too, and is held to `max_lag`.
     fn answer<T>(
         &self,
         request: &SampleRequest,
         call: &Call,
         read: impl Fn(Asked, &Call) -> Result<(T, Vec<bool>), Error>,
     ) -> Result<T, Error> {
-        let (deadline, lists) = (self.deadline(call), lists(request).map_err(InvalidArgument)?);
+        let deadline = self.deadline(call);
+        let outcome = self.look_up_and_read(request, deadline, read);
+        if matches!(outcome, Err(Error::UnknownNode { .. })) && request.max_lag.is_some() {
+            let readable = self.reader_until(deadline).probe(Wanted::Newest(self.seen()))?;
+            self.provenance(request, readable.lag)?;
+        }
+        outcome
+    }
+
+    /// Looks up what a request names, and has `read` answer it and say which seeds are missing.
+    fn look_up_and_read<T>(
+        &self,
+        request: &SampleRequest,
+        deadline: Deadline,
+        read: impl Fn(Asked, &Call) -> Result<(T, Vec<bool>), Error>,
+    ) -> Result<T, Error> {
+        let lists = lists(request).map_err(InvalidArgument)?;
         let zeros_for_missing = match request.missing.as_str() {
             "" | "raise" => false,
             "zeros" => true,
@@ -352,14 +367,6 @@ fn lists(request: &SampleRequest) -> Result<Vec<&NodeIds>, String> {
     }
 }
 
-/// How far a loader looks back by default in a graph with types: half of the shortest window that it samples.
-fn loaders_window(source: &Source, fanouts: &[(TableId, &[i32])]) -> Option<Time> {
-    let epoch = if let Source::Snapshot(it) = source { it.epoch() } else { Epoch(u64::MAX) };
-    let schema = source.client().cluster.newest_schema.load().at(epoch);
-    let sampled = fanouts.iter().filter(|it| schema.is_typed() && it.1.iter().any(|&it| it != 0));
-    sampled.filter_map(|it| Some(schema.only(it.0)?.timed?.window? / 2)).min()
-}
-
 fn time_rules(request: &SampleRequest) -> Result<TimeRules, Error> {
     let (window, last) = (request.time_window, request.temporal_strategy == "last");
     let problem = if !["", "uniform", "last"].contains(&request.temporal_strategy.as_str()) {
@@ -407,8 +414,15 @@ fn groups(
     match (request.no_features, request.features.is_empty()) {
         (true, false) => return Err("give either features or no_features".into()),
         (false, true) => {
-            let with_x = types.filter(|of| of.groups.iter().any(|it| it.name == Group::DEFAULT));
-            return with_x.map(|of| find(of, Group::DEFAULT)).collect();
+            let x = |of| find(of, Group::DEFAULT);
+            all.extend(types.clone().filter_map(|of| x(of).ok()));
+            // It is an error if the last one has been dropped.
+            let was_dropped = |it: &Group| {
+                it.name == Group::DEFAULT && it.dropped.is_some_and(|at| at <= epoch.unwrap_or(at))
+            };
+            if all.is_empty() {
+                return types.filter(|of| of.groups.iter().any(was_dropped)).map(x).collect();
+            }
         }
         _ => {}
     }

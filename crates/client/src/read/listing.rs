@@ -41,6 +41,25 @@ impl Reader<'_> {
         })
     }
 
+    /// The answer to [`Work::Erased`].
+    pub fn erased_places(
+        self,
+        epoch: Epoch,
+        partition: PartitionId,
+        from: u64,
+    ) -> Result<Vec<[i64; 4]>, Error> {
+        let nodes = self.focus.nodes()?;
+        self.read(&[], Wanted::Exactly(epoch), |steps| {
+            steps.session.look_at(nodes)?;
+            let (work, any, mut answer) = (Work::Erased { from }, [Handle::imported(0)], Vec::new());
+            steps.session.ask_one(partition, &any, work, &mut |Chunk { body, .. }| {
+                answer = Vec::from_iter(body.as_chunks().0.iter().copied().map(i64::from_le_bytes));
+                Ok(())
+            })?;
+            Ok(answer.as_chunks().0.to_vec())
+        })
+    }
+
     /// Up to `limit` entries, after the first `from`, of the lists of some of a partition's nodes.
     pub fn lists(
         self,

@@ -22,12 +22,14 @@ mod spans;
 mod tracing;
 mod waiting;
 mod weighted;
+mod places;
 mod wholes;
 
 use std::cell::Cell;
 use std::sync::Arc;
 
 pub use self::lists::{Draw, Subgraphs};
+pub use self::places::ErasedPlace;
 pub use self::rows::Rows;
 pub use self::tracing::Trail;
 use crate::machine::prefetch_all;

@@ -267,6 +267,7 @@ pub fn chunk_edges(sections: &[Section], nodes: usize) -> usize {
             Work::Scan { limit, .. } | Work::Lists { limit, .. } | Work::Removals { limit, .. } => {
                 limit
             }
+            Work::Erased { .. } => shoal_protocol::reads::MOST_ERASED as u32,
             _ => 0,
         };
         match nodes.min(work.chunk_nodes(0)) * each as usize * edge_weight(schema) {

@@ -214,6 +214,12 @@ impl Answer {
                 within(max_edges, handles)?;
                 reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles, wide_blocks);
             }
+            Work::Erased { from } => {
+                for it in view.erased_places(Handle(from)).take(reads::MOST_ERASED) {
+                    let all = [it.node.0 as i64, it.id.0, it.created, it.erased.0 as i64];
+                    out.extend_from_slice(all.as_bytes());
+                }
+            }
             Work::Lists { knows_removals: false, .. } if view.has_removed_past() => {
                 return Err(ReadError::HasRemovals);
             }

@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::Dtype;
+use super::{BFLOAT16_MAX, Dtype, FLOAT16_MAX};
 
 const BLOCK: usize = 32;
 
@@ -52,8 +52,8 @@ fn convert_to<const IN: usize>(
         Dtype::Float32 => {
             by_blocks(row, out, reached, |it| -> [u8; 4 * BLOCK] { transmute!(widen(it)) })
         }
-        Dtype::Float16 => by_blocks(row, out, reached, |it| float16(widen(it))),
-        Dtype::Bfloat16 => by_blocks(row, out, reached, |it| bfloat16(widen(it))),
+        Dtype::Float16 => by_blocks(row, out, reached, |it| float16(within(widen(it), FLOAT16_MAX))),
+        Dtype::Bfloat16 => by_blocks(row, out, reached, |it| bfloat16(within(widen(it), BFLOAT16_MAX))),
         Dtype::Float8 => by_blocks(row, out, reached, |it| float8(widen(it))),
         Dtype::Int32 | Dtype::Int64 => unreachable!("nothing is converted to {target}"),
     }
@@ -89,6 +89,19 @@ fn by_blocks<const IN: usize, const OUT: usize>(
 #[inline(always)]
 fn each<T, U>([a, b, c, d]: [T; 4], convert: impl Fn(T) -> U) -> [U; 4] {
     [convert(a), convert(b), convert(c), convert(d)]
+}
+
+/// Clamps the finite values to `±most`. Floats of one sign are in the order of their bits.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn within(values: Wide, most: f32) -> Wide {
+    let all = |value: f32| _mm256_set1_epi32(value.to_bits() as i32);
+    each(values, |bits| {
+        let size = _mm256_andnot_si256(all(-0.0), bits);
+        let excess = _mm256_sub_epi32(size, _mm256_min_epi32(size, all(most)));
+        let is_finite = _mm256_cmpgt_epi32(all(f32::INFINITY), size);
+        _mm256_sub_epi32(bits, _mm256_and_si256(excess, is_finite))
+    })
 }
 
 #[inline]

@@ -21,6 +21,9 @@ pub use self::portable::{float8_bits, float8_value};
 
 /// The bits of 448, the largest 8-bit float. The only larger magnitude is NaN's.
 const FLOAT8_LIMIT: u8 = 0x7e;
+/// The largest finite values of the 16-bit types.
+const FLOAT16_MAX: f32 = 65504.0;
+const BFLOAT16_MAX: f32 = f32::from_bits(0x7f7f_0000);
 
 /// The type of one feature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +74,9 @@ impl Dtype {
 
     /// Fills `out` with the values of `row`, which are of this stored type, as `target`.
     ///
-    /// Each is rounded to the nearest value, and a tie to the even one. A value that is too large
-    /// becomes infinite in 16 bits, and ±448 in 8. A NaN stays one, with its sign and as much of its
-    /// payload as fits.
+    /// Each is rounded to the nearest value, and a tie to the even one. A finite value that is too
+    /// large becomes the largest of its sign, as does infinity in 8 bits, which have none. A NaN stays
+    /// one, with its sign and as much of its payload as fits.
     ///
     /// # Panics
     ///
@@ -117,12 +120,12 @@ impl Dtype {
 
     /// Whether any of these values is what [`convert`](Self::convert) makes of one that is too large.
     pub fn reaches_limit(self, values: &[u8]) -> bool {
-        const FLOAT16_INFINITY: u16 = 0x7c00;
+        const FLOAT16_LIMIT: u16 = 0x7bff;
         // The inner loops have no early exit, so that the compiler vectorizes them.
         values.chunks(4096).any(|page| match self {
             Self::Float8 => page.iter().fold(false, |has, it| has | (it & 0x7f == FLOAT8_LIMIT)),
             Self::Float16 => page.as_chunks().0.iter().fold(false, |has, &it| {
-                has | (u16::from_le_bytes(it) & 0x7fff == FLOAT16_INFINITY)
+                has | (u16::from_le_bytes(it) & 0x7fff == FLOAT16_LIMIT)
             }),
             _ => false,
         })
