@@ -20,6 +20,7 @@ struct Life {
     /// The length of each list, without the victim's edges.
     degrees: Vec<u64>,
     is_erased: bool,
+    is_lean: bool,
     orders: u64,
     random: u64,
 }
@@ -50,7 +51,15 @@ impl Life {
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let replicas = dirs.map(|it| (import(it.path(), &schema), it)).into();
         let degrees = vec![0; NODES as usize];
-        Self { schema, replicas, degrees, is_erased: false, orders: 0, random: seed << 32 }
+        Self {
+            schema,
+            replicas,
+            degrees,
+            is_erased: false,
+            is_lean: seed >= 16,
+            orders: 0,
+            random: seed << 32,
+        }
     }
 
     fn below(&mut self, end: u64) -> u64 {
@@ -135,7 +144,16 @@ impl Life {
         spots.dedup();
         let (table, nodes) = (TableId::NODES, vec![VICTIM]);
         let ids = Vec::from_iter(is_last.then_some(NodeId(0)));
-        let erasure = Erasure { table, nodes, spots, is_last, ids, traced, entries: 0 };
+        let erasure = Erasure {
+            table,
+            nodes,
+            spots,
+            is_last,
+            ids,
+            traced,
+            entries: 0,
+            is_lean: self.is_lean,
+        };
         self.apply(Part { erasure: Some(erasure), ..Part::default() });
         self.is_erased = is_last;
     }
@@ -164,7 +182,7 @@ impl Life {
 /// An earlier checkpoint is kept if its manifest says that it is purged, so that must be true from the first on.
 #[test]
 fn no_file_of_a_purged_checkpoint_has_an_erased_edge() {
-    for seed in 0..16 {
+    for seed in 0..32 {
         let mut life = Life::new((seed % 2 == 1).then(times), seed);
         life.write(40);
         life.order(None);
@@ -211,4 +229,51 @@ fn an_epoch_keeps_its_count_when_an_erased_node_goes_idle() {
         life.apply(Part::default());
     }
     assert_eq!((counts[0], counts[7]), (NODES - 1, 0));
+}
+
+#[test]
+fn a_hubs_own_list_gets_no_holes() {
+    let grown = [0, 16].map(|seed| {
+        let mut life = Life::new(Some(times()), seed);
+        (0..20).for_each(|_| life.write(2000));
+        life.order(None);
+        let (traced, mut spots) = (life.replica().applied(), life.trace().concat());
+        spots.retain(|it| it.1 == VICTIM);
+        let before = life.replica().stats();
+        life.step(spots, traced, false);
+        assert!(life.replica().stats().edge_ends + 15_000 < before.edge_ends);
+        life.order(None);
+        life.replica().stats().disk_bytes - before.disk_bytes
+    });
+    assert!(grown[1] < 20_000 && grown[0] > 200_000, "{grown:?}");
+}
+
+#[test]
+fn later_edges_are_known_from_the_first_step_on_although_the_log_is_cut() {
+    let mut life = Life::new(Some(times()), 16);
+    life.write(40);
+    let (traced, spots) = (life.replica().applied(), life.trace().concat());
+    life.step(spots.clone(), traced, false);
+    let watched = life.replica().applied();
+    life.write(40);
+    let mut later = life.trace().concat();
+    later.retain(|it| !spots.contains(it));
+    while life.replica().checkpoint().manifest().files.iter().any(|it| it.name.starts_with("log"))
+        || life.orders == 0
+    {
+        let slot = (life.orders % NODES) as u32;
+        life.order(Some(Work::Stripes { table: TableId::LISTS, slot }));
+        life.order(Some(Work::Nodes));
+        life.order(None);
+        assert!(life.orders < 100, "the log was not cut");
+    }
+    let after = |at: usize| life.replicas[at].0.spots_after((TableId::NODES, &[VICTIM]), watched);
+    let (mut found, through) = after(0).unwrap().unwrap();
+    [&mut found, &mut later].into_iter().for_each(|it| it.sort_unstable());
+    assert_eq!((found, through), (later, life.replica().applied()));
+    // The other has been opened again, and must search its lists.
+    assert!(after(1).unwrap().is_none());
+    life.step(Vec::new(), watched, true);
+    life.order(None);
+    life.check_lists();
 }
