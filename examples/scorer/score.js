@@ -6,6 +6,25 @@ const { connect, decode, encode, varints } = require("./grpc.js");
 const ids = (...all) => Buffer.from(BigInt64Array.from(all, BigInt).buffer);
 const values = (Type, bytes) => [...new Type(Uint8Array.from(bytes).buffer)];
 
+// A small float has a sign, `exponent` bits and `fraction` bits. Only 8-bit floats have no infinity.
+const float = (exponent, fraction) => (bits) => {
+  const [top, one, sign] = [2 ** exponent - 1, 2 ** fraction, bits >> (exponent + fraction) ? -1 : 1];
+  const [power, steps] = [(bits >> fraction) & top, bits % one];
+  if (power === top && (fraction > 3 || steps === one - 1)) return steps ? NaN : sign * Infinity;
+  return sign * (steps / one + Math.sign(power)) * 2 ** (Math.max(power, 1) - (top >> 1));
+};
+const READERS = {
+  float32: (bytes) => values(Float32Array, bytes),
+  float16: (bytes) => values(Uint16Array, bytes).map(float(5, 10)),
+  bfloat16: (bytes) => values(Uint16Array, bytes).map(float(8, 7)),
+  float8_e4m3fn: (bytes) => values(Uint8Array, bytes).map(float(4, 3)),
+  int32: (bytes) => values(Int32Array, bytes),
+  int64: (bytes) => values(BigInt64Array, bytes),
+};
+
+// The values of a FeatureRows, which come in the type that it names.
+const features = ({ 2: rows = [], 4: dtype = "float32" }) => READERS[dtype](rows);
+
 async function score(graph, payer, payee) {
   const [key, src, dst, create_missing] = [Buffer.from(randomUUID()), ids(payer), ids(payee), true];
   const { 1: min_epoch } = await graph.call("/shoal.v1.Graph/Write", { 1: key, 2: src, 3: dst, 21: create_missing });
@@ -19,7 +38,7 @@ async function score(graph, payer, payee) {
     seed: batch[3].readBigUInt64LE(),
     n_id: values(BigInt64Array, nodes[2]),
     edge_index: [varints(edges[4]), varints(edges[5])],
-    x: values(Float32Array, decode(nodes[3])[2]),
+    x: features(decode(nodes[3] ?? [])),
   };
 }
 

@@ -106,7 +106,10 @@ class Roll:
         """A list's ids, in ascending order, so that the partitioning does not show."""
         parts = zip(self._parts, extent.counts, strict=False)
         ids = np.concatenate(
-            [np.delete(ids, blanks[it <= extent.since])[:count] for (ids, blanks, it), count in parts]
+            [
+                np.delete(ids, blanks[it <= extent.since])[:count]
+                for (ids, blanks, it), count in parts
+            ]
         )
         if extent.since < self.whole().since:
             return np.unique(ids)  # An id may have been erased and created anew.
@@ -119,7 +122,9 @@ class Roll:
 
     def _read(self, partition: int) -> tuple[Ids, Ids, Ids]:
         snapshot, pages, count = self._snapshot, [np.empty(0, np.int64)], 0
-        while len(page := view(snapshot._snapshot.ids(self._table, partition, count, None), np.int64)):
+        while len(
+            page := view(snapshot._snapshot.ids(self._table, partition, count, None), np.int64)
+        ):
             pages.append(page)
             count += len(page)
         ids = np.concatenate(pages)

@@ -32,9 +32,9 @@ class SwapGuard:
         with suppress(Unavailable):
             if self._is_needed and not _native.has_its_name(self._graph._source, REFRESH_SECONDS):
                 raise OtherHistory(
-                    "this rank's graph has been swapped since it connected, so other ranks may be on"
-                    " the other graph: start the job again. To stay with one graph through a swap,"
-                    " connect all ranks with the same history="
+                    "this rank's graph has been swapped since it connected, so other ranks may be"
+                    " on the other graph: start the job again. To stay with one graph through a"
+                    " swap, connect all ranks with the same history="
                 )
 
     def note_lag(self, lag: float) -> None:

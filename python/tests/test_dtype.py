@@ -76,7 +76,10 @@ def test_every_kind_of_value_is_narrowed_as_pytorch_does(start_cluster, tmp_path
     assert torch.equal(got[~x.isnan()], expected[~x.isnan()])
     assert (got[x.isnan()] & 0x7F == 0x7F).all()
     for dtype in (torch.float32, torch.float16, torch.bfloat16):
-        got, most = torch.from_numpy(graph.features(ids, dtype=dtype).x).view(dtype), torch.finfo(dtype).max
+        got, most = (
+            torch.from_numpy(graph.features(ids, dtype=dtype).x).view(dtype),
+            torch.finfo(dtype).max,
+        )
         expected = torch.where(x.isinf(), x, x.float().clamp(-most, most)).to(dtype)
         assert torch.equal(got.isnan(), x.isnan())
         assert torch.equal(*(it[~x.isnan()].view(torch.uint8) for it in (got, expected)))

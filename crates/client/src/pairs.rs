@@ -11,12 +11,14 @@ impl Source {
     /// That follows from the rules of the epoch that is read, which is known only afterwards. So the first read after a
     /// change of the rules is made twice.
     pub fn sample_pairs(&self, mut sample: TypedSample, call: &Call) -> Result<TypedBatch, Error> {
-        let Subgraphs::AsOf(times, rules @ TimeRules { window: None, .. }) = sample.subgraphs else {
+        let Subgraphs::AsOf(times, rules @ TimeRules { window: None, .. }) = sample.subgraphs
+        else {
             return self.sample_typed(&sample, call);
         };
         let (client, deadline) = (self.client(), self.client().deadline(call));
         let fanouts = sample.fanouts.clone();
-        let window_at = |epoch| loaders_window(&client.cluster.newest_schema.load(), epoch, &fanouts);
+        let window_at =
+            |epoch| loaders_window(&client.cluster.newest_schema.load(), epoch, &fanouts);
         let newest = if let Self::Snapshot(it) = self { it.epoch() } else { Epoch(u64::MAX) };
         let mut window = window_at(newest);
         loop {

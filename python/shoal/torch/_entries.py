@@ -31,7 +31,9 @@ class Entries(NamedTuple):
     weight: NDArray[np.float32] | None
 
     def take(self, index: NDArray[Any]) -> "Entries":
-        return self._make(None if it is None else it[index] for it in self)
+        """Those at an index."""
+        columns: list[Any] = [None if it is None else it[index] for it in self]
+        return Entries(*columns)
 
     def hashes(self) -> Hashes:
         mixed = np.zeros(len(self.src), np.uint64)

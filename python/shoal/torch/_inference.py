@@ -32,7 +32,8 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
     `x` has their features in that order, and each batch's `n_id` has positions in it.
 
     If `reader` is an epoch of the live graph and expires or loses a node, the rest is read from the
-    live graph. Nodes that are newer than `ids` are then left out. One that has gone has no neighbors.
+    live graph. Nodes that are newer than `ids` are then left out, and one that has gone has no
+    neighbors.
     """
 
     def __init__(
@@ -182,7 +183,9 @@ def _are_erased(loader: NeighborLoader) -> NDArray[np.bool_]:
     are_erased = np.isin(inputs.seeds, inputs.nodes.remains(surely=False).ids)
     if isinstance(loader.graph, Graph) and are_erased.any():  # Some may have been created anew.
         timeout = _reading(loader)["timeout"]
-        are_erased[are_erased] = ~_seeds.exist(inputs.nodes, inputs.seeds[are_erased], None, timeout)
+        are_erased[are_erased] = ~_seeds.exist(
+            inputs.nodes, inputs.seeds[are_erased], None, timeout
+        )
     return are_erased
 
 

@@ -46,7 +46,9 @@ def check(data: Local, graph: Graph | Snapshot, time_attr: str | None, weight_at
         )
 
 
-def _difference(data: Local, snapshot: Snapshot, time_attr: str | None, weight_attr: Any) -> str | None:
+def _difference(
+    data: Local, snapshot: Snapshot, time_attr: str | None, weight_attr: Any
+) -> str | None:
     schema, of_nodes, of_edges = snapshot._schema, node_stores(data), edge_stores(data)
     if of_nodes.keys() != schema.node_types.keys():
         ours, theirs = (
@@ -77,7 +79,12 @@ def _difference(data: Local, snapshot: Snapshot, time_attr: str | None, weight_a
 
 
 def _of_edges(
-    data: Local, relation: Relation, snapshot: Snapshot, ids: Ids, time_attr: str | None, weight_attr: Any
+    data: Local,
+    relation: Relation,
+    snapshot: Snapshot,
+    ids: Ids,
+    time_attr: str | None,
+    weight_attr: Any,
 ) -> str | None:
     """Compares the edges of one relation. `ids` are the graph's nodes of its target type."""
     key, where, own = relation.key, title(relation.key), store(data, relation.key)
@@ -94,7 +101,9 @@ def _of_edges(
     times = edge_times(key, own, time_attr, pairs, of_ends)
     count, problem = store(data, key[2]).num_nodes or 0, f"{sizes}, which are not its edges' ends"
     weights = _weights(own, weight_attr) if weight_attr == relation.weight else None
-    for entries in _possible_entries(_entries.Entries(pairs[0], pairs[1], times, weights), relation):
+    for entries in _possible_entries(
+        _entries.Entries(pairs[0], pairs[1], times, weights), relation
+    ):
         if agree(degrees, np.bincount(entries[1], minlength=count)[ids]).all():
             if _entries.are_in(snapshot, relation, ids, degrees, entries):
                 return None
@@ -124,7 +133,8 @@ def _possible_entries(edges: _entries.Entries, relation: Relation) -> Iterator[_
         if is_mirrored:
             back = edges._replace(src=edges.dst, dst=edges.src).take(edges.src != edges.dst)
             both = zip(edges, back, strict=True)
-            own = edges._make(None if a is None else np.concatenate([a, b]) for a, b in both)
+            columns: list[Any] = [None if it[0] is None else np.concatenate(it) for it in both]
+            own = _entries.Entries(*columns)
         if relation.merges_repeats:
             own = own.take(np.unique(np.stack(own[:2]), axis=1, return_index=True)[1])
         yield own

@@ -95,7 +95,8 @@ def test_a_run_on_a_pin_deals_its_other_seeds_as_before(upload, locality, is_pur
         assert seeds_of(batches) == [[it for it in step if it != ALONE] for step in steps]
         assert [(it.erased, it.skipped) for it in batches] == [(ALONE in it,) * 2 for it in steps]
         clean = list(itertools.takewhile(lambda step: ALONE not in step, steps))
-        assert seeds_of(loop := iter(make(rank)), len(clean)) == clean
+        loop = iter(make(rank))
+        assert seeds_of(loop, len(clean)) == clean
         if clean != steps:
             with pytest.raises(shoal.Erased):
                 next(loop)
@@ -203,7 +204,9 @@ def test_every_seed_comes_once_or_a_rank_raises(address, seed):
         if luck < 0.6 and (node := int(random.integers(COUNT))) not in erased:
             erased.add(node)
             graph.erase([node], wait=False)
-            causes.update(["erased seed"] if is_named and options["locality"] and not is_pin else [])
+            causes.update(
+                ["erased seed"] if is_named and options["locality"] and not is_pin else []
+            )
         elif 0.6 <= luck < 0.7:
             graph.write(ids=[next(added)], x=[[1.0]])
             causes.update([] if is_named or is_pin else ["new node"])

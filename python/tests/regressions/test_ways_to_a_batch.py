@@ -3,6 +3,7 @@
 import inspect
 import uuid
 
+import grpc
 import numpy as np
 import pytest
 import torch
@@ -147,3 +148,10 @@ def test_grpc_gives_the_x_of_the_types_that_have_one_in_its_epoch(start_cluster,
     assert types_with_x(pin="trained") == ["account"]
     graph.drop_features("x", node_type="merchant")
     assert types_with_x() == ["account"]
+
+
+def test_grpc_holds_an_unknown_node_to_max_lag(address, weighted, call):
+    for max_lag, code in (0, "UNAVAILABLE"), (PATIENCE, "NOT_FOUND"):
+        with pytest.raises(grpc.RpcError) as caught:
+            call(address, "Features", nodes={"ids": [999]}, max_lag=max_lag)
+        assert caught.value.code().name == code

@@ -51,7 +51,8 @@ impl Reader<'_> {
         let nodes = self.focus.nodes()?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             steps.session.look_at(nodes)?;
-            let (work, any, mut answer) = (Work::Erased { from }, [Handle::imported(0)], Vec::new());
+            let (work, any, mut answer) =
+                (Work::Erased { from }, [Handle::imported(0)], Vec::new());
             steps.session.ask_one(partition, &any, work, &mut |Chunk { body, .. }| {
                 answer = Vec::from_iter(body.as_chunks().0.iter().copied().map(i64::from_le_bytes));
                 Ok(())

@@ -5,10 +5,10 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Instant;
 
-use shoal_protocol::reads::MOST_ERASED;
 use shoal_protocol::columns::{self, Table};
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::packing::UsualRow;
+use shoal_protocol::reads::MOST_ERASED;
 use shoal_protocol::reads::{MAX_HEAD_BYTES, PerNode, Report, Work};
 use shoal_protocol::{Error, edge_data, handles};
 use shoal_scheduler::{Ask, Step, Stop};
@@ -160,7 +160,13 @@ impl<'a> Task<'a> {
     /// straight into their array. Other answers take memory as they come, and must be checked then.
     pub fn is_for_rows(&self) -> bool {
         self.confirm
-            && !matches!(self.work, Work::Scan { .. } | Work::Lists { .. } | Work::Removals { .. } | Work::Erased { .. })
+            && !matches!(
+                self.work,
+                Work::Scan { .. }
+                    | Work::Lists { .. }
+                    | Work::Removals { .. }
+                    | Work::Erased { .. }
+            )
     }
 
     /// The task as the scheduler sees it. Every node counts as the mean over the sections.
@@ -192,7 +198,9 @@ impl<'a> Task<'a> {
             Work::Created => (handles(1), Step::NEIGHBOR_COST),
             Work::RowStarts => (handles(2), Step::NEIGHBOR_COST),
             Work::Removals { limit, .. } => (handles(6 * limit), handles(6 * limit)),
-            Work::Erased { .. } => (handles(4 * MOST_ERASED as u32), handles(4 * MOST_ERASED as u32)),
+            Work::Erased { .. } => {
+                (handles(4 * MOST_ERASED as u32), handles(4 * MOST_ERASED as u32))
+            }
             Work::LastWrites { .. } => (handles(3), Step::NEIGHBOR_COST),
             Work::Versions { .. } => (schema.row_bytes(), Step::NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {

@@ -16,13 +16,13 @@ mod erased;
 mod gaps;
 mod lists;
 mod picks;
+mod places;
 mod rows;
 mod runs;
 mod spans;
 mod tracing;
 mod waiting;
 mod weighted;
-mod places;
 mod wholes;
 
 use std::cell::Cell;

@@ -52,8 +52,12 @@ fn convert_to<const IN: usize>(
         Dtype::Float32 => {
             by_blocks(row, out, reached, |it| -> [u8; 4 * BLOCK] { transmute!(widen(it)) })
         }
-        Dtype::Float16 => by_blocks(row, out, reached, |it| float16(within(widen(it), FLOAT16_MAX))),
-        Dtype::Bfloat16 => by_blocks(row, out, reached, |it| bfloat16(within(widen(it), BFLOAT16_MAX))),
+        Dtype::Float16 => {
+            by_blocks(row, out, reached, |it| float16(within(widen(it), FLOAT16_MAX)))
+        }
+        Dtype::Bfloat16 => {
+            by_blocks(row, out, reached, |it| bfloat16(within(widen(it), BFLOAT16_MAX)))
+        }
         Dtype::Float8 => by_blocks(row, out, reached, |it| float8(widen(it))),
         Dtype::Int32 | Dtype::Int64 => unreachable!("nothing is converted to {target}"),
     }

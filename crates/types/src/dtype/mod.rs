@@ -124,9 +124,11 @@ impl Dtype {
         // The inner loops have no early exit, so that the compiler vectorizes them.
         values.chunks(4096).any(|page| match self {
             Self::Float8 => page.iter().fold(false, |has, it| has | (it & 0x7f == FLOAT8_LIMIT)),
-            Self::Float16 => page.as_chunks().0.iter().fold(false, |has, &it| {
-                has | (u16::from_le_bytes(it) & 0x7fff == FLOAT16_LIMIT)
-            }),
+            Self::Float16 => {
+                page.as_chunks().0.iter().fold(false, |has, &it| {
+                    has | (u16::from_le_bytes(it) & 0x7fff == FLOAT16_LIMIT)
+                })
+            }
             _ => false,
         })
     }

@@ -2,7 +2,7 @@
 
 use half::{bf16, f16};
 
-use super::{BFLOAT16_MAX, Dtype, FLOAT16_MAX, FLOAT8_LIMIT};
+use super::{BFLOAT16_MAX, Dtype, FLOAT8_LIMIT, FLOAT16_MAX};
 
 pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8], reached: impl Fn(&u8)) {
     row.iter().step_by(64).for_each(reached);
@@ -23,8 +23,12 @@ pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8], reached
 fn put(values: impl Iterator<Item = f32>, target: Dtype, out: &mut [u8]) {
     match target {
         Dtype::Float32 => fill(out, values.map(f32::to_le_bytes)),
-        Dtype::Float16 => fill(out, values.map(|it| f16::from_f32(within(it, FLOAT16_MAX)).to_le_bytes())),
-        Dtype::Bfloat16 => fill(out, values.map(|it| bf16::from_f32(within(it, BFLOAT16_MAX)).to_le_bytes())),
+        Dtype::Float16 => {
+            fill(out, values.map(|it| f16::from_f32(within(it, FLOAT16_MAX)).to_le_bytes()))
+        }
+        Dtype::Bfloat16 => {
+            fill(out, values.map(|it| bf16::from_f32(within(it, BFLOAT16_MAX)).to_le_bytes()))
+        }
         Dtype::Float8 => fill(out, values.map(|it| [float8_bits(it)])),
         Dtype::Int32 | Dtype::Int64 => unreachable!("nothing is converted to {target}"),
     }
