@@ -24,7 +24,8 @@ spec:
   replicas: 5
   # No founder is ready until all are up, so the default, one pod after another, would never get past the first.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A rolling update would stop one pod while another is down. docs/kubernetes.md has a loop that does not.
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: shoal } }
   template:
     metadata:

@@ -135,7 +135,7 @@ def found(
 
 @pytest.mark.isolated
 def test_the_pods_found_a_cluster_and_survive_an_exchange_of_addresses(monkeypatch):
-    assert SET["podManagementPolicy"] == "Parallel"
+    assert (SET["podManagementPolicy"], SET["updateStrategy"]["type"]) == ("Parallel", "OnDelete")
     assert MANIFEST["Service"]["spec"]["publishNotReadyAddresses"]
     with ExitStack() as cleanup:
         pods, graph = found(cleanup, monkeypatch, partitions=5)

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ffi::OsString;
 use std::net::IpAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use futures::future::join_all;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shoal_partition::Site;
 use shoal_partition::source::{Input, Readings};
 use shoal_protocol::proto::{SurveyReply, WorkerInput};
+use tokio_util::sync::CancellationToken;
 
 use super::link::Link;
 use super::messages::{Hire, Offer, encode};
@@ -26,6 +27,8 @@ const REPLICAS: u64 = 3;
 const TERMS: &str = "workers";
 /// How often an import starts over after it has lost temporary files.
 const MAX_NEW_STARTS: usize = 3;
+/// An input of many files is slow to open, so the first worker may take this many times `--patience`.
+const PATIENCE_FOR_FIRST: u32 = 10;
 
 /// The workers that the importer's checkpoints were made with. It has none if it ran the tasks itself.
 #[derive(Default, Serialize, Deserialize)]
@@ -142,13 +145,16 @@ impl<'a> Hiring<'a> {
         };
         let job = saved.map(|it| it.job).filter(|&it| it != 0).unwrap_or_else(rand::random);
         let hire = WorkerInput { job, data: encode(&hire).into() };
+        let has_any = CancellationToken::new();
         let hiring = addresses.into_iter().map(async |address| {
             let mut link = Link::new(address.clone(), hire.clone());
-            let (start, mut hired) = (Instant::now(), link.hire(cluster).await);
-            while matches!(hired, Err(Error::Unavailable(_))) && start.elapsed() < GRACE {
-                tokio::time::sleep(RETRY_PAUSE).await;
-                hired = link.hire(cluster).await;
-            }
+            let hired = tokio::select! {
+                hired = hire_despite_restarts(&mut link, cluster) => hired,
+                () = wait_for_laggards(&has_any, cluster.options.patience) => Err(Error::Refused(
+                    "its worker has not opened the input: check its mounts, or raise --patience".into(),
+                )),
+            };
+            hired.iter().for_each(|_| has_any.cancel());
             match hired {
                 Ok(offer) => Ok((link, offer)),
                 Err(Error::Unavailable(why)) => Err(why),
@@ -211,6 +217,24 @@ impl<'a> Hiring<'a> {
             return Err(format!("it has {own} cores, and the servers have only {cores}"));
         }
         Ok(workers * (spare / 3 * 2).min(options.build.disk_bytes.unwrap_or(u64::MAX)))
+    }
+}
+
+async fn hire_despite_restarts(link: &mut Link, cluster: &Cluster<'_>) -> Result<Offer, Error> {
+    let (start, mut hired) = (Instant::now(), link.hire(cluster).await);
+    while matches!(hired, Err(Error::Unavailable(_))) && start.elapsed() < GRACE {
+        tokio::time::sleep(RETRY_PAUSE).await;
+        hired = link.hire(cluster).await;
+    }
+    hired
+}
+
+/// Ends when a worker has had enough time to open the input. One whose mount hangs goes on sending heartbeats.
+async fn wait_for_laggards(has_any: &CancellationToken, patience: Duration) {
+    let patience = patience.max(GRACE);
+    let first = patience.saturating_mul(PATIENCE_FOR_FIRST);
+    if tokio::time::timeout(first, has_any.cancelled()).await.is_ok() {
+        tokio::time::sleep(patience).await;
     }
 }
 

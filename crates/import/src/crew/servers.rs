@@ -19,6 +19,8 @@ use crate::upload::GRACE;
 
 /// How often the schedule is asked whether a task is overdue.
 const TICK: Duration = Duration::from_millis(20);
+/// How long a worker may take to end. One whose task waits for a hung mount never does, and goes on sending heartbeats.
+const LEAVING: Duration = Duration::from_secs(15);
 
 pub(crate) struct Servers<'a> {
     cluster: &'a Cluster<'a>,
@@ -81,7 +83,7 @@ impl<'a> Servers<'a> {
     }
 
     /// Has the workers delete their files, and returns the servers that should not be asked again. The server of a worker
-    /// that cannot be reached deletes them by itself in the end.
+    /// that cannot be reached, or is stuck, deletes them by itself in the end.
     pub fn dismiss(self) -> Vec<String> {
         let State { mut events, mut members, .. } = self.state.into_inner();
         members.iter().flat_map(|it| &it.inputs).for_each(|it| it.send(&Request::Leave));
@@ -90,7 +92,7 @@ impl<'a> Servers<'a> {
             let may_return = it.failure.is_none() && start.elapsed() < GRACE;
             !it.link.is_aborted() && (it.inputs.is_some() || may_return)
         };
-        while members.iter().any(is_awaited) {
+        while start.elapsed() < LEAVING && members.iter().any(is_awaited) {
             match self.cluster.runtime.block_on(async { timeout(TICK, events.next()).await }) {
                 Ok(Some((worker, Event::Joined(inputs)))) => {
                     members[worker].inputs.insert(inputs).send(&Request::Leave);
@@ -102,7 +104,8 @@ impl<'a> Servers<'a> {
                 Ok(Some((_, Event::News(..)))) | Err(_) => {}
             }
         }
-        let failed = self.addresses.into_iter().zip(members).filter(|it| it.1.failure.is_some());
+        let is_unfit = |it: &Member| it.failure.is_some() || is_awaited(it);
+        let failed = self.addresses.into_iter().zip(members).filter(|it| is_unfit(&it.1));
         failed.map(|it| it.0).collect()
     }
 
