@@ -119,13 +119,13 @@ def test_pairs_use_the_window_of_the_epoch_that_they_read(start_cluster, call, w
         reply = call(address, "Sample", pairs=pairs, fanouts=[-1], input_time=[1001])
         return reply.epoch, [at for it in reply.edges if it.relation == PAID[1] for at in it.time]
 
-    assert by_python() == by_grpc() == (1, [600, 700, 800, 900, 1000])
+    assert by_python() == by_grpc() == (1, [500, 600, 700, 800, 900, 1000])
     changed = operator.set_window(window, force=True)
     operator.sample(("account", [1]), [1])
     for score in by_python, by_grpc:
         while (scored := score())[0] < changed:
             pass
-        assert scored[1] == [it for it in payments["t"] if it >= 1001 - window // 2]
+        assert scored[1] == [it for it in payments["t"] if it >= 1000 - window // 2]
 
 
 def test_grpc_gives_the_x_of_the_types_that_have_one_in_its_epoch(start_cluster, call):
