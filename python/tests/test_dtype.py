@@ -35,7 +35,7 @@ def test_rows_are_rounded_alike_in_place_over_sockets_and_from_the_cache(
     for turn in range(4):
         for name, dtype in TYPES.items():
             batch = graph.sample(ids, [], dtype=name)
-            most = np.finfo(dtype).max
+            most = float(ml_dtypes.finfo(dtype).max)
             assert batch.x.tobytes() == x.clip(-most, most).astype(dtype).tobytes(), (turn, name)
         batch = graph.sample(ids, [], dtype=FLOAT8)
         np.testing.assert_array_equal(batch.x, in_8_bits(x).numpy(), strict=True)

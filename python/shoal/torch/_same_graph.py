@@ -132,7 +132,7 @@ def _possible_entries(edges: _entries.Entries, relation: Relation) -> Iterator[_
         own = edges
         if is_mirrored:
             back = edges._replace(src=edges.dst, dst=edges.src).take(edges.src != edges.dst)
-            both = zip(edges, back, strict=True)
+            both: Any = zip(edges, back, strict=True)
             columns: list[Any] = [None if it[0] is None else np.concatenate(it) for it in both]
             own = _entries.Entries(*columns)
         if relation.merges_repeats:
