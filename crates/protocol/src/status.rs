@@ -180,6 +180,9 @@ pub struct ClockStatus {
     pub late_writes: u64,
     /// The most by which one was late in the last minute or two.
     pub lateness: u64,
+    /// The least time that all feeds have reached, if the clock has gone on without one that was idle.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor: Option<Time>,
     /// Whether it is a copy or a restored graph that has had no write. Its feeds do not begin to go idle until then.
     #[serde(skip)]
     pub is_unused: bool,
@@ -187,7 +190,7 @@ pub struct ClockStatus {
 shoal_wire::message! {
     ClockStatus {
         1: time, 2: latest, 3: feeds, 4: idle_after_ms, 5: ahead_edges, 6: late_writes, 7: lateness,
-        460: is_unused
+        430: floor, 460: is_unused
     }
 }
 
