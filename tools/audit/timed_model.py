@@ -60,9 +60,12 @@ def eight_bits(x):
 
 
 def rounded(x, dtype):
-    """Rounds float32 to a 16-bit or 8-bit type, to the nearest value and with ties to even."""
+    """Rounds float32 to a 16-bit or 8-bit type, to the nearest finite value, with ties to even."""
     if dtype == "float8_e4m3fn":
         return eight_bits(x)
+    most = np.float32(65504 if dtype == "float16" else 255 * 2.0**120)
+    with np.errstate(all="ignore"):
+        x = np.where(np.isfinite(x), x.clip(-most, most), x)
     if dtype == "float16":
         with np.errstate(all="ignore"):
             return x.astype(np.float16)
