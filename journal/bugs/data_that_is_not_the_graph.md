@@ -13,4 +13,4 @@ Checking each batch would cost less, but it would miss the edges that a batch la
 
 **Test.** `test_torch_loader.py`: `test_a_data_that_is_not_the_graph_is_refused`. `test_torch_time.py`: `test_time_attr_must_name_the_times_of_the_graph`.
 
-**Cost.** The first loader of a `Data` in a process reads all of the graph's edges. Of a node with over 8 million neighbors, only the degree is compared.
+**Cost.** The first loader of a `Data` in a process reads all of the graph's edges. A node with over 8 million neighbors is read in pages: at first only its degree was compared. `regressions/test_ways_to_a_batch.py` tests that.

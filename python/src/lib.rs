@@ -12,6 +12,7 @@ mod changes;
 mod client;
 mod columns;
 mod fields;
+mod hubs;
 mod loader;
 mod names;
 mod results;
@@ -31,6 +32,7 @@ mod native {
         changes::{erased_places, has_its_name, last_erasure},
         client::{Client, Feeding, Snapshot, Source},
         columns::{convert_numbers, convert_texts, find_columns},
+        hubs::neighbors,
         loader::Loader,
         names::Names,
         results::{Buffer, Region, digest},

@@ -44,7 +44,7 @@ def test_a_node_that_another_client_has_just_written_is_not_unknown(cluster, gra
 
 
 def test_connecting_before_the_import_says_what_is_missing(start_cluster):
-    with pytest.raises(shoal.Unavailable, match="no graph yet: run `shoal import`"):
+    with pytest.raises(shoal.Unavailable, match='no graph named "default": run `shoal import`'):
         start_cluster(1).connect(timeout=3)
 
 

@@ -319,7 +319,7 @@ impl Client {
     ) -> Result<T, Error> {
         let reader = |deadline| self.reader_until(deadline);
         let (ids, too_new, node_type) = match read(reader(deadline), Wanted::Newest(self.seen())) {
-            Err(Error::UnknownNode { ids, too_new, node_type }) => (ids, too_new, node_type),
+            Err(Error::UnknownNode { ids, too_new, node_type, .. }) => (ids, too_new, node_type),
             outcome => return self.hand_over(outcome?),
         };
         let soon = deadline.within(SECOND_LOOK);
@@ -336,7 +336,7 @@ impl Client {
                     Err(error) if self.options().max_lag.is_some() => return Err(error),
                     Err(_) => {}
                 }
-                Err(Error::UnknownNode { ids, too_new, node_type })
+                Err(Error::UnknownNode { ids, too_new, node_type, names: [].into() })
             }
         }
     }

@@ -15,7 +15,7 @@ use shoal_protocol::{Error, edge_data};
 use shoal_types::dating::RemovalAhead;
 use shoal_types::{Epoch, Handle, PartitionId, Schema, Time};
 
-use crate::read::Reader;
+use crate::read::{Reader, Wanted};
 use crate::{Call, Snapshot, Source};
 
 /// The most rows or list entries, in bytes, and the most nodes that one page asks for.
@@ -199,6 +199,23 @@ impl Snapshot {
         let mut scan =
             Scan::new(self, partition, page_entries(self.client().schema()).min(PAGE_NODES));
         until_error(move || scan.next_edges(is_wanted))
+    }
+
+    /// One page of a node's list in this snapshot's relation, after its first `from` entries, for a list that no batch could
+    /// hold. It has `src`, `time` and `edge_attr`, and is empty past the end.
+    pub fn neighbors(&self, id: i64, from: u64, call: &Call) -> Result<EdgePage, Error> {
+        let (client, epoch, schema) = (self.client(), self.epoch(), self.client().schema());
+        let node = client.reader(call).handles(&[id], Wanted::Exactly(epoch))?.value;
+        let (partition, page) = (schema.owners().of(node[0]), (from, page_entries(schema) as u32));
+        let entries = client.reader(call).lists(epoch, partition, &node, page, false)?;
+        if entries.neighbors.iter().any(|it| it.is_blank()) {
+            return Err(Error::Erased { ids: Vec::new() });
+        }
+        let of_sources = client.table(schema.relation().source)?;
+        let src = of_sources.reader(call).describe(epoch, &entries.neighbors, false)?.0.to_vec();
+        let [time, edge_attr, _] = entries.columns;
+        let time = time.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect();
+        Ok(EdgePage { src, time, edge_attr, ..EdgePage::default() })
     }
 
     /// The relation's removals that are ahead of the clock, in order. It is `None` if the relation has neither those, nor

@@ -11,6 +11,9 @@ use crate::proto::failure::{self, Kind};
 const IDS_SHOWN: usize = 5;
 /// The most ids or partitions that are sent with a gRPC status, whose trailers are small.
 const ITEMS_SENT: usize = 256;
+/// The most bytes that strings take there, and what each takes besides its own.
+const NAME_BYTES_SENT: usize = 1024;
+const NAME_OVERHEAD: usize = 4;
 /// A status has its message twice, in trailers that gRPC libraries limit to 8 KiB. These are the most bytes for
 /// the plain one, which may triple as it is encoded, and for the one in the details.
 const MESSAGE_BYTES: (usize, usize) = (512, 2048);
@@ -41,7 +44,7 @@ pub enum Error {
     #[error("{0}")]
     ChangeInDoubt(String),
     /// The epoch does not hold these nodes, or they did not exist yet at the requested time.
-    #[error("{}", describe_unknown(node_type, ids, too_new.as_deref()))]
+    #[error("{}", describe_unknown(node_type, ids, names, too_new.as_deref()))]
     UnknownNode {
         /// The nodes' ids.
         ids: Vec<i64>,
@@ -49,6 +52,8 @@ pub enum Error {
         too_new: Option<Box<TooNew>>,
         /// The name of their type. It is empty in a graph without types.
         node_type: Box<str>,
+        /// The strings that the caller gave for the first of them, if it gave strings.
+        names: Box<[String]>,
     },
     /// At the epoch that was read, the answer had a node that has since been erased.
     #[error("{}", describe_erased(ids))]
@@ -122,7 +127,15 @@ pub struct TooNew {
     pub created: String,
 }
 
-fn describe_unknown(node_type: &str, ids: &[i64], too_new: Option<&TooNew>) -> String {
+fn describe_unknown(
+    node_type: &str,
+    ids: &[i64],
+    names: &[String],
+    too_new: Option<&TooNew>,
+) -> String {
+    let named =
+        |(at, id): (usize, &i64)| names.get(at).map_or(id.to_string(), |it| format!("{it:?}"));
+    let ids = &Vec::from_iter(ids.iter().enumerate().map(named));
     let node = if node_type.is_empty() { "node".into() } else { format!("{node_type:?} node") };
     let Some((TooNew { requested, created }, (id, others))) = too_new.zip(ids.split_first()) else {
         return format!(
@@ -147,8 +160,8 @@ fn describe_erased(ids: &[i64]) -> String {
     )
 }
 
-fn some_of(ids: &[i64]) -> String {
-    let shown: Vec<_> = ids.iter().take(IDS_SHOWN).map(i64::to_string).collect();
+fn some_of(ids: &[impl ToString]) -> String {
+    let shown: Vec<_> = ids.iter().take(IDS_SHOWN).map(ToString::to_string).collect();
     match ids.len() - shown.len() {
         0 => shown.join(", "),
         // The list may have been cut short on its way.
@@ -184,7 +197,7 @@ impl Error {
 
     /// An [`Error::UnknownNode`] for nodes that the epoch does not hold.
     pub fn unknown(ids: Vec<i64>) -> Self {
-        Self::UnknownNode { ids, too_new: None, node_type: "".into() }
+        Self::UnknownNode { ids, too_new: None, node_type: "".into(), names: [].into() }
     }
 
     /// The error for reading a group of features at an epoch that does not have it.
@@ -201,6 +214,15 @@ impl Error {
             (&mut self, schema.type_of(table))
         {
             *node_type = nodes.name.as_str().into();
+        }
+        self
+    }
+
+    /// If this is about unknown nodes, names them by their strings, as far as `name_of` knows those.
+    #[must_use]
+    pub fn with_names(mut self, name_of: impl FnMut(&i64) -> Option<String>) -> Self {
+        if let Self::UnknownNode { ids, names, .. } = &mut self {
+            *names = ids.iter().take(ITEMS_SENT).map_while(name_of).collect();
         }
         self
     }
@@ -250,8 +272,17 @@ impl Error {
     pub fn from_status(status: &Status) -> Option<Self> {
         let failure = Failure::decode(status.details()).ok()?;
         let (kind, lack) = (failure.kind(), failure.lack());
-        let Failure { message, partitions, ids, key, node_type, everywhere, clock_follows, .. } =
-            failure;
+        let Failure {
+            message,
+            partitions,
+            ids,
+            names,
+            key,
+            node_type,
+            everywhere,
+            clock_follows,
+            ..
+        } = failure;
         let full =
             |resource| Lack::Full(Full { resource, is_everywhere: everywhere, clock_follows });
         Some(match kind {
@@ -268,9 +299,12 @@ impl Error {
             },
             Kind::WriteInDoubt => Self::WriteInDoubt { key, cause: message },
             Kind::ChangeInDoubt => Self::ChangeInDoubt(message),
-            Kind::UnknownNode => {
-                Self::UnknownNode { ids, too_new: None, node_type: node_type.into() }
-            }
+            Kind::UnknownNode => Self::UnknownNode {
+                ids,
+                too_new: None,
+                node_type: node_type.into(),
+                names: names.into(),
+            },
             Kind::Erased => Self::Erased { ids },
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
@@ -306,7 +340,13 @@ impl From<Error> for Status {
                 (failure.key, failure.message) = (key, cause);
                 (Code::Unknown, Kind::WriteInDoubt)
             }
-            Error::UnknownNode { ids, node_type, .. } => {
+            Error::UnknownNode { ids, node_type, names, .. } => {
+                let mut bytes = 0;
+                let fits = |name: &String| {
+                    bytes += name.len() + NAME_OVERHEAD;
+                    bytes <= NAME_BYTES_SENT
+                };
+                failure.names = names.into_vec().into_iter().take_while(fits).collect();
                 failure.node_type = node_type.into();
                 failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
                 (Code::NotFound, Kind::UnknownNode)

@@ -319,6 +319,7 @@ impl Hosted {
         // again has the same times and is told the same clock, so it gets the same count.
         let times = Vec::from_iter(write.times().copied());
         let edges = write.edge_times().count();
+        let removals = Some(write.removals() as u64);
         let (ack, superseded) = self.gateway.write(write, call).await?;
         if let Some(clock) = ack.clock {
             let unit = self.mirror.state().schema().and_then(|schema| schema.timed?.unit);
@@ -333,6 +334,7 @@ impl Hosted {
             clock: ack.clock,
             late: Timed::count_late(&times, ack.clock),
             superseded,
+            removals,
             has_feeds: ack.has_feeds,
         })
     }

@@ -1,19 +1,21 @@
 """Compares a relation's neighbor lists in the cluster with edges in memory, by their hashes."""
 
+import itertools
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .. import _times
+from .. import _native, _times
 from .._checks import Ids
 from .._schema import Relation
 from ..graph import Snapshot
+from ..reader import view
 
 # About how many nodes and neighbors are read at a time.
 PAGE = 1 << 21
-# A node with more neighbors than this may not fit in a batch, so only its degree is compared.
+# A node with more neighbors than this may not fit in a batch, so its list is read in pages.
 MAX_DEGREE = 1 << 23
 
 Hashes = NDArray[np.uint64]
@@ -34,6 +36,11 @@ class Entries(NamedTuple):
         """Those at an index."""
         columns: list[Any] = [None if it is None else it[index] for it in self]
         return Entries(*columns)
+
+    def hashes_like(self, other: "Entries") -> Hashes:
+        """Its hashes, without the columns that the other lacks."""
+        unused: dict[str, Any] = {name: None for name, it in other._asdict().items() if it is None}
+        return self._replace(**unused).hashes()
 
     def hashes(self) -> Hashes:
         mixed = np.zeros(len(self.src), np.uint64)
@@ -56,13 +63,15 @@ def are_in(snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, own: 
         )
         own = own._replace(time=times)
     hashes, is_hub = own.hashes(), degrees > MAX_DEGREE
-    if is_hub.any():
-        hashes = hashes[~np.isin(own.dst, ids[is_hub])]
     total = int(hashes.sum())
     question = str(snapshot.history), snapshot.epoch, relation.key, total
     if question not in _found_alike:
         is_read = (degrees > 0) & ~is_hub
-        pages = _read(snapshot, relation, ids[is_read], degrees[is_read], own)
+        found = itertools.chain(
+            _read(snapshot, relation, ids[is_read], degrees[is_read]),
+            *(_read_hub(snapshot, relation, it) for it in ids[is_hub].tolist()),
+        )
+        pages = (it.hashes_like(own) for it in found)
         if relation.window is None:
             are_alike = sum(int(it.sum()) for it in pages) % 2**64 == total
         else:
@@ -74,10 +83,7 @@ def are_in(snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, own: 
     return question in _found_alike
 
 
-def _read(
-    snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, like: Entries
-) -> Iterator[Hashes]:
-    """Hashes the graph's entries, with the columns that `like` has."""
+def _read(snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids) -> Iterator[Entries]:
     key, page_of = relation.key, np.cumsum(degrees + 1) // PAGE
     for page in np.split(ids, np.flatnonzero(np.diff(page_of)) + 1) if len(ids) else ():
         batch: Any = snapshot.sample(
@@ -86,7 +92,20 @@ def _read(
         nodes, relations = batch._parts()
         edges = relations[key]
         src, dst = (nodes[of].n_id[at] for of, at in zip(key[::2], edges.edge_index, strict=True))
-        times, weights = None if like.time is None else edges.time, None
-        if like.weight is not None and relation.weighed_by:
-            weights = edges.edge_attr[:, relation.weighed_by[1]]
-        yield Entries(src, dst, times, weights).hashes()
+        yield Entries(src, dst, edges.time, _weights(relation, edges.edge_attr))
+
+
+def _read_hub(snapshot: Snapshot, relation: Relation, hub: int) -> Iterator[Entries]:
+    start = 0
+    while True:
+        ids, times, attributes = _native.neighbors(snapshot._source, relation.table, hub, start)
+        if not len(src := view(ids, np.int64)):
+            return
+        start += len(src)
+        weights = _weights(relation, view(attributes, np.float32).reshape(len(src), relation.dim))
+        time = view(times, np.int64) if relation.has_time else None
+        yield Entries(src, np.full(len(src), hub), time, weights)
+
+
+def _weights(relation: Relation, attributes: Any) -> Any:
+    return None if relation.weighed_by is None else attributes[:, relation.weighed_by[1]]

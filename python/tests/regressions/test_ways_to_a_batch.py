@@ -1,6 +1,7 @@
 """Loaders, PyG's loaders, `inference`, scorers and gRPC have one idea of each option."""
 
 import inspect
+import sys
 import uuid
 
 import grpc
@@ -155,3 +156,40 @@ def test_grpc_holds_an_unknown_node_to_max_lag(address, weighted, call):
         with pytest.raises(grpc.RpcError) as caught:
             call(address, "Features", nodes={"ids": [999]}, max_lag=max_lag)
         assert caught.value.code().name == code
+
+
+def test_a_data_is_compared_with_a_hub_that_fits_no_batch(address, monkeypatch):
+    monkeypatch.setattr("shoal.torch._entries.MAX_DEGREE", 100)
+    count = 200_000
+    edge_index = torch.stack([torch.arange(count) % 999 + 1, torch.zeros(count, dtype=torch.long)])
+    data = Data(None, edge_index, num_nodes=1000, t=torch.arange(count), w=torch.ones(count))
+    graph = shoal.torch.import_data(address, data, time_attr="t", weight="w", name=uuid.uuid4().hex)
+    options = {"time_attr": "t", "weight_attr": "w", "graph": graph}
+    NeighborLoader(data, [2], [0], [count], **options)
+    for column in data.edge_index[0], data.t, data.w:
+        column[-1] += 1
+        with pytest.raises(shoal.InvalidArgument, match="other edges"):
+            NeighborLoader(data, [2], [0], [count], **options)
+        column[-1] -= 1
+
+
+def test_grpc_names_unknown_strings_as_they_were_given(start_cluster, call):
+    address = start_cluster(1).address
+    shoal.import_graph(address, edges={"src": ["ann"], "dst": ["bob"]})
+    names = ["ann", "zed", "bob", *(f"{it}".rjust(30, "é") for it in range(300))]
+    for method, fields in [
+        ("Write", {"key": "k", "src_names": names[:3], "dst_names": ["bob"] * 3}),
+        ("Sample", {"seeds": [{"names": names[:3]}], "fanouts": [1]}),
+        ("Features", {"nodes": {"names": names}}),
+    ]:
+        with pytest.raises(grpc.RpcError, match=r'no node \\?"zed') as caught:
+            call(address, method, **fields)
+        details = dict(caught.value.trailing_metadata())["grpc-status-details-bin"]
+        assert sys.modules["graph_pb2"].Failure.FromString(details).names[0] == "zed"
+
+
+def test_a_grpc_write_says_how_many_removals_it_took(start_cluster, call):
+    address = start_cluster(1).address
+    shoal.import_graph(address, edges={"src": [1], "dst": [2]})
+    assert call(address, "Write", key="a", src=[1], dst=[2]).HasField("removals")
+    assert call(address, "Write", key="b", remove=[{"src": [1, 1], "dst": [2, 3]}]).removals == 2

@@ -149,9 +149,12 @@ impl Client {
         let names = Vec::from_iter(names.iter().map(String::as_str));
         let ids = self.table_of_names(deadline)?.ids(&names, &deadline.rest())?;
         let unknown = names.iter().zip(&ids).filter(|it| it.1.is_none());
+        let mut strings = unknown.clone().map(|it| (*it.0).to_owned());
         match Vec::from_iter(unknown.map(|it| candidate(it.0, 0))) {
-            unknown if unknown.is_empty() => Ok(ids.into_iter().flatten().collect()),
-            unknown => Err(Error::unknown(unknown).of_type(&self.known_schema(), of.table)),
+            unknown if unknown.is_empty() => Ok(ids.iter().flatten().copied().collect()),
+            unknown => Err(Error::unknown(unknown)
+                .of_type(&self.known_schema(), of.table)
+                .with_names(|_| strings.next())),
         }
     }
 

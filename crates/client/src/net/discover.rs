@@ -113,7 +113,9 @@ pub fn discover(
             let graph = options.graph.as_str();
             let problem = match graph {
                 DEFAULT_GRAPH => {
-                    "has no graph yet: run `shoal import`, or give the name of one".to_owned()
+                    format!(
+                        "has no graph named {graph:?}: run `shoal import`, or give a name that `shoal graphs` lists"
+                    )
                 }
                 name => format!("has no graph named {name:?}: `shoal graphs` lists them"),
             };

@@ -108,7 +108,12 @@ impl Steps<'_> {
         let mut ids = Vec::from_iter(unborn.filter(|it| it.0.0 == table).map(|it| it.0.1));
         ids.sort_unstable();
         ids.dedup();
-        let error = Error::UnknownNode { ids, too_new: Some(too_new.into()), node_type: "".into() };
+        let error = Error::UnknownNode {
+            ids,
+            too_new: Some(too_new.into()),
+            node_type: "".into(),
+            names: [].into(),
+        };
         Err(error.of_type(schema, table).into())
     }
 

@@ -63,6 +63,8 @@ pub struct Chunk<'a, 'p> {
     pub wide_blocks: bool,
     /// Whether it takes short times in the answer to a draw.
     pub short_times: bool,
+    /// Whether it knows that a scan has blanks for erased nodes.
+    pub knows_blanks: bool,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
     pub asked_epoch: Epoch,
 }
@@ -118,6 +120,7 @@ impl Answer {
             with_ends,
             wide_blocks,
             short_times,
+            knows_blanks,
             asked_epoch,
         }: Chunk,
         out: &mut Vec<u8>,
@@ -210,7 +213,8 @@ impl Answer {
                 )?;
             }
             Work::Scan { from, limit } => {
-                view.scan(from, (limit as usize).min(max_edges + 1), handles)?;
+                let scan = if knows_blanks { View::scan } else { View::scan_closed_up };
+                scan(view, from, (limit as usize).min(max_edges + 1), handles)?;
                 within(max_edges, handles)?;
                 reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles, wide_blocks);
             }

@@ -4,12 +4,17 @@
 //! since an export or a count would then leave tables out.
 
 use shoal_protocol::ClusterMap;
-use shoal_protocol::reads::{Reply, UnconfirmedMap};
+use shoal_protocol::reads::{Read, Reply, UnconfirmedMap};
 use shoal_protocol::version::Level;
 use shoal_types::{Epoch, Schema};
 
 pub const REFUSAL: &str =
     "types have been added to this graph, and the client's release has none: upgrade the client";
+
+/// Whether a client knows of erasures. One of level 1 does not send its level, but names the last erasure.
+pub fn knows_blanks(read: &Read) -> bool {
+    read.level >= Level::ERASURES || read.erased > Epoch(0)
+}
 
 /// A map as a client of this level can read it.
 pub fn map_for(level: Level, mut map: ClusterMap) -> ClusterMap {
