@@ -61,17 +61,17 @@ function callAt(session, headers, method, message) {
 // Keeps to one of the servers, and moves on to the next when a call does not reach it.
 function connect(addresses, headers) {
   let [at, session] = [0, null];
-  const call = async (method, message, triesLeft = addresses.length) => {
+  const call = async (method, message, more = {}, triesLeft = addresses.length) => {
     // The error of a session also fails its calls.
     const own = (session ??= http2.connect(`http://${addresses[at]}`).on("error", () => {}));
     try {
-      return await callAt(own, headers, method, message);
+      return await callAt(own, { ...headers, ...more }, method, message);
     } catch (error) {
       if (error.isAnswer) throw error;
       if (session === own) [at, session] = [(at + 1) % addresses.length, null];
       own.close();
       if (triesLeft === 1) throw error;
-      return call(method, message, triesLeft - 1);
+      return call(method, message, more, triesLeft - 1);
     }
   };
   return { call, close: () => session?.close() };

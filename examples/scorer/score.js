@@ -27,11 +27,13 @@ const features = ({ 2: rows = [], 4: dtype = "float32" }) => READERS[dtype](rows
 
 async function score(graph, payer, payee) {
   const [key, src, dst, create_missing] = [Buffer.from(randomUUID()), ids(payer), ids(payee), true];
-  const { 1: min_epoch } = await graph.call("/shoal.v1.Graph/Write", { 1: key, 2: src, 3: dst, 21: create_missing });
+  const { 1: min_epoch, 9: mark } = await graph.call("/shoal.v1.Graph/Write", { 1: key, 2: src, 3: dst, 21: create_missing });
 
   // A sint32 that is not negative travels as twice its value.
   const [seeds, fanouts] = [encode({ 2: ids(payer, payee) }), Buffer.from([2 * 15, 2 * 10])];
-  const batch = await graph.call("/shoal.v1.Graph/Sample", { 1: seeds, 2: fanouts, 13: min_epoch });
+  // With the write's epoch and mark, any server either shows the payment or refuses, even after a restore.
+  const request = { 1: seeds, 2: fanouts, 13: min_epoch };
+  const batch = await graph.call("/shoal.v1.Graph/Sample", request, { "shoal-mark": `${mark}` });
   const [nodes, edges] = [decode(batch[1]), decode(batch[2])];
   return {
     epoch: batch[4],

@@ -26,5 +26,7 @@ Two more tests in `test_content.py` cover both.
 The doubt is limited to restored graphs. A note is not synced, so after a loss of power nearly every folder lacks one, and every cluster would then wait and copy. In a restored graph the note is synced, which costs two syncs for each step of a save.
 
 **What remains.** A folder without a note is believed if no running peer can tell, if the history was lost to images that nobody noticed, or if it is from `earlier/`. It is then found only by the comparison with its peers.
+`test_such_replicas_are_not_served_if_none_has_a_note` shows the first, and is expected to fail. A review proposed to set aside every folder without a note, once its server has written notes. That was not built.
+A server that dies between a checkpoint and its note leaves just such a folder, so a lone server, or all three after a loss of power, would wait for good. The note would first have to be made durable before its manifest.
 
 **Review.** A tester put such a folder back twice. The second could not be renamed, since the first had its name, and it was then opened. The name is now numbered, and the note is checked again before a folder is opened. The test covers the name.

@@ -116,12 +116,15 @@ class Course:
 
     def set_pass(self, number: int) -> None:
         """Makes the next loop this pass, or the rest of it if it is being resumed."""
+        # A look of one rank among several must not stop the job, and a framework says what it means.
+        is_lone = not (self.has_peers or self._is_managed)
+        may_have_trained = is_lone and any(it.taken for it in self._loops)
         self._is_told, self._is_managed = True, False
         if self._resumed is None or self._resumed.number != number:
             self._resumed = self._unsure = None
-        elif self._is_resumed_in_doubt:
+        elif self._is_resumed_in_doubt or may_have_trained:
             raise InvalidArgument(
-                f"a loop has taken a few batches of the resumed pass, so set_epoch({number}) may"
+                f"a loop has taken some batches of the resumed pass, so set_epoch({number}) may"
                 " mean its rest or all of it: load the state again for the rest, or call set_epoch"
                 " with another number. To look at a batch, call loader(index)"
             )
@@ -136,6 +139,7 @@ class Course:
         """
         if self._resumed and goes_on and not self._loops:
             number = self._resumed.number
+        self._is_managed = True
         self.set_pass(number)
         self._is_managed = True
 

@@ -56,7 +56,10 @@ def test_looks_leave_a_resumed_pass_alone(job, ranks, done):
         take(batches := iter(saving), done)
         resumed.load_state_dict(saving.state_dict())
         looks = [iter(resumed) if is_kept else resumed for _ in range(2)]
-        take(looks[0], 1)
+        if take(looks[0], 1) and ranks == 1:
+            with pytest.raises(shoal.InvalidArgument, match="load the state again"):
+                resumed.set_epoch(3)
+            resumed.load_state_dict(saving.state_dict())
         resumed.set_epoch(3)
         take(looks[1], 1)
         assert take(resumed) == take(batches)

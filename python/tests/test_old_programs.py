@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 
 import shoal
@@ -33,6 +34,11 @@ def write():
         os.write(1, (json.dumps([it, ack.epoch]) + "\\n").encode())
 for _ in range(8):
     threading.Thread(target=write).start()
+"""
+LISTER = """
+import sys, shoal
+graph = shoal.connect(sys.argv[1], timeout=20)
+print(sorted(it for page in graph.ids() for it in page.tolist()))
 """
 
 
@@ -173,3 +179,15 @@ def test_a_row_that_a_release_imported_supersedes_and_one_that_it_wrote_does_not
     for time, superseded, rows in [(49, 1, [1, 49]), (50, 0, [50, 50])]:
         ack = graph.write(ids=[1, 2], x=[[float(time)]] * 2, row_time=time)
         assert (ack.superseded, graph.features([1, 2]).x[:, 0].tolist()) == (superseded, rows)
+
+
+def test_an_old_client_lists_the_live_graph_after_erasures(start_cluster, tmp_path: Path) -> None:
+    """The nodes fill more than two pages, and some are erased on either side of a page's end."""
+    old, ids = Upgrade(RECENT[14], tmp_path, []), np.arange(40_000)
+    address = start_cluster(1).address
+    graph = shoal.import_graph(address, edges={"src": ids[:-1], "dst": ids[1:]}, partitions=1)
+    stored = np.concatenate(list(graph.ids()))
+    erased = stored[[0, 7, *range(16_380, 16_395), 32_770, 32_790, -1]]
+    graph.erase(erased, wait=False, timeout=PATIENCE)
+    listed = run(sys.executable, "-c", LISTER, address, env=old.old_python)
+    assert json.loads(listed) == np.setdiff1d(ids, erased).tolist()

@@ -183,6 +183,10 @@ def put_back_lost_replicas(cluster, put_back):
     return [replica(server) for server in put_back]
 
 
+class LostRowError(Exception):
+    """A read has got a row of the history that was lost."""
+
+
 def assert_pin_is_right(cluster):
     for _ in range(20):
         assert cluster.connect(cache_bytes=0).snapshot("kept").features([7]).x[0, 0] == 3
@@ -200,6 +204,18 @@ def test_two_such_replicas_without_a_note_of_their_origin_do_not_outvote_the_thi
         for note in folder.glob("*/origin"):
             note.unlink()
     assert_pin_is_right(cluster.up(0, 1))
+
+
+@pytest.mark.xfail(strict=True, raises=LostRowError, reason="no peer can tell that they are lost")
+def test_such_replicas_are_not_served_if_none_has_a_note(servers):
+    for folder in put_back_lost_replicas(cluster := servers(3, "--retention", "2s"), cluster.all):
+        for note in folder.glob("*/origin"):
+            note.unlink()
+    cluster.start(*cluster.all)
+    eventually(lambda: any("no peer can tell" in cluster.log(it) for it in cluster.all))
+    with suppress(shoal.Unavailable):
+        if cluster.connect().snapshot("kept").features([7]).x[0, 0] == 2:
+            raise LostRowError
 
 
 def test_no_replica_answers_while_every_note_of_an_origin_is_unreadable(servers):
