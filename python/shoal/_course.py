@@ -116,7 +116,7 @@ class Course:
 
     def set_pass(self, number: int) -> None:
         """Makes the next loop this pass, or the rest of it if it is being resumed."""
-        # A look of one rank among several must not stop the job, and a framework says what it means.
+        # A look of one rank among several must not stop the job. A framework says what it means.
         is_lone = not (self.has_peers or self._is_managed)
         may_have_trained = is_lone and any(it.taken for it in self._loops)
         self._is_told, self._is_managed = True, False

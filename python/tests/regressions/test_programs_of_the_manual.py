@@ -23,7 +23,7 @@ def test_the_scorer_in_javascript_reads_every_value_of_a_narrow_type(start_clust
     x = torch.from_numpy(bits).view(dtype).view(2, -1)
     address = start_cluster(1).address
     shoal.torch.import_data(address, Data(x, torch.tensor([[0], [1]])), edge_id=None)
-    got = json.loads(run("node", ROOT / "examples/scorer/score.js", address, 0, 1))
+    got = json.loads(run("node", ROOT / "examples/scorer/score.js", address, 0, 1), parse_int=float)
     # JSON has null for what is not finite.
     assert got["x"] == [it if np.isfinite(it) else None for it in x.float().ravel().tolist()]
 
@@ -60,16 +60,19 @@ def test_the_guides_programs_go_on_after_a_killed_server_an_idle_feed_and_new_ty
     def accuracy(program):
         return float(re.search(r"accuracy ([\d.]+)", python(program))[1])
 
+    def kill(server):
+        cluster.kill(server)
+        eventually(lambda: cluster.command("clock").returncode == 0)
+
     python("make_up_data.py")
     cluster.must("import", "--schema", tmp_path / "graph.toml")
     cluster.must("clock", "--set-feeds", "queue-0,queue-1", "--idle-after", "1s")
-    cluster.kill(2)
+    kill(2)
     python("consume.py", "queue-0")
-    cluster.up()
-    eventually(cluster.is_healthy)
+    cluster.up(2)
     cluster.must("add-type", "--node-type", "card", "--dim", 2, "--string-ids")
     python("train.py")
     before = accuracy("score.py")
     cluster.must("add-type", "--edge-type", "account,holds,card", "--edge-attr", "limit")
-    cluster.kill(0)
+    kill(0)
     assert accuracy("score.py") == pytest.approx(before, abs=0.05)
