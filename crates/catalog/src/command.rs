@@ -105,6 +105,14 @@ pub enum Command {
         /// The new limit.
         bytes: u64,
     },
+    /// Says how much the graph may have ahead of its clock, as far as a server's free memory goes. It needs
+    /// `Level::ROOM_AHEAD`.
+    SetRoomAhead {
+        /// The server that reports this.
+        by: Receipt,
+        /// See [`Server::news_of_room_ahead`](crate::Server::news_of_room_ahead).
+        bytes: u64,
+    },
     /// Marks a server as lost, as giving up its replicas (draining), or as removed.
     SetStanding {
         /// The server.
@@ -394,7 +402,7 @@ shoal_wire::oneof! {
         12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
         15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce, 4: known_version },
         17: Unpin { 1: name, 2: nonce, 3: known_version }, 18: Checkpointed { 1: by, 2: checkpoints },
-        82: SetMemory { 1: by, 2: bytes },
+        82: SetMemory { 1: by, 2: bytes }, 450: SetRoomAhead { 1: by, 2: bytes },
         80: SetReaders { 1: server, 2: partitions }, 81: Offer { 1: by, 2: places, 3: ready },
         40: Save { 1: by, 2: saves },
         19: BeginMove { 1: partition, 2: from, 3: to }, 20: CancelMove { 1: partition, 2: moving },

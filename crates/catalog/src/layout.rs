@@ -84,11 +84,13 @@ pub struct Server {
     /// How many replicas of this graph it has last [offered](crate::Command::Offer) to hold. Until it
     /// does, this is what the import expected.
     pub places: Option<u32>,
+    /// How much it has last [said](crate::Command::SetRoomAhead) that this graph may have ahead of its clock.
+    pub room_ahead: Option<u64>,
 }
 shoal_wire::message! {
     Server {
         1: address, 2: zone, 3: incarnation, 4: versions, 5: standing, 6: silent_since,
-        7: short_of_space, 10: memory_bytes, 11: places
+        7: short_of_space, 10: memory_bytes, 11: places, 450: room_ahead
     }
 }
 

@@ -62,6 +62,8 @@ pub(crate) struct Clock {
     /// The same for the bytes of their rows.
     ahead_rows: BTreeMap<Time, u64>,
     ahead_bytes: u64,
+    /// The part of both that scoring has written, once it has.
+    scored: Option<ahead::Scored>,
     late_writes: u64,
     /// The worst lateness since `period`, and that in the period before.
     lateness: u64,
@@ -83,7 +85,8 @@ shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
-        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed
+        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 1450: scored,
+        45: is_paused, 50: filled_until, 55: replayed
     }
 }
 
@@ -162,6 +165,7 @@ impl Clock {
         while let Some(passed) = self.ahead_rows.first_entry().filter(|it| *it.key() <= self.now) {
             self.ahead_bytes -= passed.remove();
         }
+        self.scored.iter_mut().for_each(|it| it.pass(self.now));
     }
 
     fn follow(&mut self, now: Moment) {

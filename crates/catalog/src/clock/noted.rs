@@ -33,6 +33,8 @@ impl ClockNote {
                 feeds: BTreeMap::new(),
                 ahead: BTreeMap::new(),
                 ahead_rows: BTreeMap::new(),
+                // It only gives scoring room, of which a restored graph may have all again.
+                scored: None,
                 filled_until: clock.filled_until.clone(),
                 // These two are about the last minutes before `period`.
                 lateness: 0,

@@ -207,6 +207,7 @@ impl Catalog {
             Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
             Command::SetShortOfSpace { by, short } => self.set_short_of_space(*by, *short),
             Command::SetMemory { by, bytes } => self.set_memory(*by, *bytes),
+            Command::SetRoomAhead { by, bytes } => self.set_room_ahead(*by, *bytes),
             Command::SetStanding { server, standing } => self.set_standing(*server, *standing),
             Command::BeginImport { schema, fingerprint, width } => {
                 self.begin_import(schema.clone(), *fingerprint, *width)

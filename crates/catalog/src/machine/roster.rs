@@ -153,6 +153,12 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
+    pub(super) fn set_room_ahead(&mut self, by: Receipt, bytes: u64) -> Verdict {
+        self.require_current(by)?;
+        self.edit_server(by.server, |server| server.room_ahead = Some(bytes));
+        Ok(Outcome::Done)
+    }
+
     pub(super) fn set_standing(&mut self, id: ServerId, standing: Standing) -> Verdict {
         if self.allows_standing(id, standing)? {
             self.edit_server(id, |server| server.standing = standing);
@@ -225,10 +231,12 @@ impl Catalog {
             // Servers report this flag to each graph's catalog directly, so it is not copied from the
             // root. A restart clears it.
             let short_of_space = same_run.is_some_and(|own| own.short_of_space);
-            // They report their memory and their places in the same way. Places outlast a restart.
+            // They report their memory, their places and their room ahead in the same way. The last two outlast a restart.
             let memory_bytes = same_run.unwrap_or(server).memory_bytes;
             let places = own.and_then(|own| own.places);
-            let server = Server { short_of_space, memory_bytes, places, ..server.clone() };
+            let room_ahead = own.and_then(|own| own.room_ahead);
+            let server =
+                Server { short_of_space, memory_bytes, places, room_ahead, ..server.clone() };
             if own == Some(&server) {
                 continue;
             }
@@ -270,6 +278,7 @@ fn newcomer(address: &str) -> Server {
         silent_since: None,
         short_of_space: false,
         memory_bytes: 0,
+        room_ahead: None,
         places: None,
     }
 }

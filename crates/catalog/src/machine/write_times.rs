@@ -1,5 +1,6 @@
 //! What the [clock](crate::clock) has to say to a commit: whether its times are valid, and whether it must wait.
 
+use shoal_protocol::version::Level;
 use shoal_types::dating::Dating;
 use shoal_types::{Group, Schema, Time};
 
@@ -52,7 +53,11 @@ impl Catalog {
             return Ok(Admitted::default());
         };
         let (layout, partitions) = (&self.state.layout, schema.partitions);
-        let room = if commit.has_own_room { Room::Scoring } else { Room::Common };
+        let room = match commit.has_own_room {
+            true if layout.has(Level::ROOM_AHEAD) => Room::Apart,
+            true => Room::Scoring,
+            false => Room::Common,
+        };
         let (uses_14, memory) = (layout.uses(14), layout.least_memory_bytes());
         if let Some(times) = times {
             clock.check(times, &rules)?;
@@ -80,8 +85,9 @@ impl Catalog {
         let mut has_room = bytes == 0 || clock.has_room_for_rows(room, partitions, memory);
         if uses_14 && has_feeds && (times.is_some() || is_undated) {
             let share = memory.map(|it| it / (1 + self.other_graphs_with_feeds));
-            has_room &=
-                share.is_none_or(|it| clock.has_room_for_both(room, edge_bytes(schema), it));
+            let reported = layout.roster().filter_map(|it| it.1.room_ahead).min();
+            has_room &= share
+                .is_none_or(|it| clock.has_room_for_both(room, edge_bytes(schema), it, reported));
             let undated_edges = if is_undated { commit.edges } else { 0 };
             bytes += undated_edges.saturating_mul(edge_bytes(schema));
         }
@@ -99,6 +105,9 @@ impl Catalog {
     pub(super) fn note_times(&mut self, commit: &Commit, admitted: Admitted) {
         let (now, Admitted { end, bytes, is_undated, .. }) = (self.moment(), admitted);
         let Some(clock) = &mut self.clock else { return };
+        if commit.has_own_room && self.state.layout.has(Level::ROOM_AHEAD) {
+            clock.note_scored(end, commit.edges.saturating_add(commit.removals), bytes);
+        }
         if bytes > 0 {
             clock.note_rows(end, bytes);
         }

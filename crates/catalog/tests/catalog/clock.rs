@@ -342,6 +342,45 @@ fn scoring_has_room_of_its_own_while_a_feed_is_stopped() {
 }
 
 #[test]
+fn a_large_write_of_another_feed_takes_none_of_the_room_of_scoring() {
+    let (mut rig, waits) = (with_feeds(), Err(Refusal::Ahead("a".into())));
+    let score = |rig: &mut Rig, time, edges| {
+        let commit = Commit { has_own_room: true, edges, ..write(rig, time, time) };
+        rig.commit(&commit).map(drop)
+    };
+    for time in [150, 160] {
+        feed(&mut rig, "b", [time, time], 2_000_000).unwrap();
+        assert_eq!(score(&mut rig, time, (1 << 19) - 1), Ok(()));
+        assert_eq!(score(&mut rig, time, 1), Ok(()));
+        assert_eq!(score(&mut rig, time, 1), waits);
+        feed(&mut rig, "a", [time, time], 1).unwrap();
+    }
+}
+
+#[test]
+fn only_feeds_that_lead_wait_for_a_server_that_has_little_room() {
+    let mut rig = with_feeds();
+    rig.must(Command::SetMemory { by: rig.receipt(0), bytes: 1 << 30 });
+    let report = |rig: &mut Rig, spare| {
+        let by = rig.receipt(0);
+        let news = rig.state().layout.servers[&by.server].news_of_room_ahead(spare);
+        news.map(|bytes| rig.must(Command::SetRoomAhead { by, bytes })).is_some()
+    };
+    assert_eq!(
+        [1 << 30, 0, 0, 40 << 20].map(|it| report(&mut rig, it)),
+        [false, true, false, false]
+    );
+    feed(&mut rig, "b", [150, 150], 100_000).unwrap();
+    assert_eq!(feed(&mut rig, "b", [151, 151], 1), Err(Refusal::Ahead("a".into())));
+    feed(&mut rig, "a", [120, 120], 1).unwrap();
+    let scored = Commit { has_own_room: true, edges: 1, ..write(&mut rig, 150, 150) };
+    rig.commit(&scored).unwrap();
+
+    assert!(report(&mut rig, 1 << 30));
+    feed(&mut rig, "b", [151, 151], 1).unwrap();
+}
+
+#[test]
 fn a_feed_that_begins_with_rows_without_times_is_not_passed() {
     let mut rig = with_feeds_in(14);
     load_beside(&mut rig, 150);

@@ -138,6 +138,7 @@ impl Replicas {
             let state = self.ports.state();
             if looked.elapsed() >= LOOK_AT_MEMORY_EVERY {
                 self.report_memory(&state).await;
+                self.report_room_ahead(&state).await;
                 looked = Instant::now();
             }
             let partitions = state.schema().map_or(0, |schema| schema.partitions);

@@ -43,6 +43,7 @@ mod repair;
 mod report;
 mod reserved;
 mod roll_call;
+mod room_ahead;
 mod saving;
 mod slot;
 mod space;
