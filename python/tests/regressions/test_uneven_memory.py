@@ -1,4 +1,4 @@
-"""No request and no ordinary fault takes a server past its memory, or has writes refused for good.
+"""No request and no ordinary fault takes a server past its memory.
 
 As in `test_budget.py`, the servers' limit is one that the kernel does not enforce.
 """
@@ -83,13 +83,13 @@ def set_limit(cluster, mebibytes):
     resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (mebibytes * MIB, -1))
 
 
-def pay(graph, feed, number, count, nodes, **options):
+def pay(graph, feed, number, count, nodes):
     """The write with this number of a feed, whose edges have 64 attributes."""
     src, dst = np.random.default_rng(number).integers(nodes, size=(2, count))
     move = feed, str(number or ""), str(number + 1)
     attributes = np.ones((count, 64), np.float32)
     write = {"time": 10 + number, "edge_attr": attributes, "key": f"{feed}:{number}"}
-    return graph.write(src=src, dst=dst, bookmark=move, **write, **options)
+    return graph.write(src=src, dst=dst, bookmark=move, **write)
 
 
 def with_feeds(cluster, nodes, dim):
@@ -114,19 +114,3 @@ def test_rows_make_way_before_the_clock_jumps_over_what_a_feed_has_ahead(servers
     ack = pay(graph, "fast", writes, 1, nodes)
     assert graph.snapshot(ack.epoch).degree(np.arange(nodes)).sum() > 2 * writes * count - 20
     assert_within(cluster, limit)
-
-
-def test_a_feed_that_leads_waits_before_it_has_the_memory_that_the_slowest_needs(servers):
-    cluster, nodes = limited(servers(1), 1000), 200_000
-    graph = with_feeds(cluster, nodes, 1)
-    # The limit for what is ahead follows from all of the memory, and this leaves a third of that.
-    table = {"src": np.arange(12_000_000) % 1000, "dst": np.arange(12_000_000) % 999}
-    table["a"] = np.ones((12_000_000, 4), np.float32)
-    shoal.import_graph(cluster.address, None, table, edge_attr="a", graph="other", partitions=1)
-    lead = 0
-    with pytest.raises(shoal.Unavailable, match="far ahead"):
-        for lead in range(200):
-            pay(graph, "fast", lead, 1000, nodes, timeout=5)
-    for number in range(lead + 1):
-        pay(graph, "slow", number, 250, nodes)
-    pay(graph, "fast", lead, 1000, nodes)

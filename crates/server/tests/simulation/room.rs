@@ -103,6 +103,22 @@ fn the_log_that_waits_for_an_absent_server_stays_within_its_share_of_memory() {
 }
 
 #[test]
+fn a_server_that_is_nearly_full_has_less_go_ahead_of_the_clock_until_it_has_room_again() {
+    let timed = Some(shoal_types::Timed { first_clock: 0, ..Default::default() });
+    simulate(0, 3, shoal_types::Schema { timed, ..schema(1) }, async |world| {
+        world.import(None).await;
+        let reported = async |available: u64| {
+            world.set_memory(B, 1 << 30, available << 20);
+            sleep(10 * SECOND).await;
+            Vec::from_iter(world.state().layout.roster().filter_map(|it| it.1.room_ahead))
+        };
+        assert_eq!(reported(1000).await, []);
+        assert!(matches!(reported(200).await[..], [bytes] if bytes < 25 << 20));
+        assert!(matches!(reported(1000).await[..], [bytes] if bytes >= 64 << 20));
+    });
+}
+
+#[test]
 fn the_log_that_waits_for_a_small_server_fits_into_that_servers_memory() {
     scenario(3, async |world| {
         world.set_memory(C, 64 << 20, 1 << 30);
