@@ -9,7 +9,8 @@
 **Cause.** The catalog let a sixteenth of the memory be ahead, however little was free. And a server keeps about four times that, for storing it later.
 
 **Fix.** A server that is short reports how much may be ahead: half of what is left for writes, scaled by its share of the partitions (`replicas/room_ahead.rs`). Feeds that lead wait at the least report, in the usual way.
-The slowest feed and scoring do not. A higher fixed price was rejected, since a fuller server would still lock out the slowest, and roomy ones would lose three quarters of their lead.
+The slowest feed and scoring do not. A removal counts 160 bytes more than an edge, since `make pressure` showed that removals could still fill a server.
+A higher fixed price was rejected, since a fuller server would still lock out the slowest, and roomy ones would lose three quarters of their lead.
 Refusing at the replica was rejected too. A part does not show whether its feed is the slowest.
 
 **Test.** `only_feeds_that_lead_wait_for_a_server_that_has_little_room` in `crates/catalog/tests/catalog/clock.rs`, and `a_server_that_is_nearly_full_has_less_go_ahead_of_the_clock_until_it_has_room_again` in the simulation.

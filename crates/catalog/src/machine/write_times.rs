@@ -12,6 +12,9 @@ use crate::{Commit, Refusal, WriteTimes};
 const NO_TIME_YET: &str = "nothing was written: this graph has not been given any time yet, so with --drop-idle the \
                            first would make these rows idle: give them a row_time";
 
+/// A removal that waits for the clock counts as an edge, and takes about this much more.
+const REMOVAL_BYTES: u64 = 160;
+
 /// A write that the clock has let through.
 #[derive(Default)]
 pub(super) struct Admitted {
@@ -60,7 +63,10 @@ impl Catalog {
         };
         let (uses_14, memory) = (layout.uses(14), layout.least_memory_bytes());
         if let Some(times) = times {
-            clock.check(times, &rules)?;
+            clock.check(feed, times, &rules, now)?;
+            if commit.removals > 0 {
+                clock.admit_removals(feed, partitions, now)?;
+            }
             if uses_14 && clock.latest_with_copied(&rules) == Time::MIN {
                 let first = rules.check_first(times.earliest, times.latest);
                 first.map_err(|it| Refusal::Time(format!("nothing was written: {it}")))?;
@@ -90,6 +96,9 @@ impl Catalog {
                 .is_none_or(|it| clock.has_room_for_both(room, edge_bytes(schema), it, reported));
             let undated_edges = if is_undated { commit.edges } else { 0 };
             bytes += undated_edges.saturating_mul(edge_bytes(schema));
+            if layout.has(Level::ROOM_AHEAD) {
+                bytes += commit.removals.saturating_mul(REMOVAL_BYTES);
+            }
         }
         let admitted = clock.admit(feed, end, has_room, now);
         // A write without times leaves a copy paused, unless it would then wait for good.
@@ -118,6 +127,7 @@ impl Catalog {
                 commit.edges.saturating_add(commit.removals),
                 now,
             );
+            clock.note_removals(commit.removals, times.latest);
         } else if is_undated {
             clock.note_undated(commit.feed(), commit.edges > 0, now);
         }

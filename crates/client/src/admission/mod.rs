@@ -1,4 +1,5 @@
-//! Admission control for one process's large batches.
+//! Admission control for one process's reads. Each waits in the [`line`] before its first call, or here if it is a
+//! large batch, and is refused once its [`estimate`] shows that it would be late.
 //!
 //! Having more batches in flight than cores to receive them only lengthens the queues between the
 //! process and the servers, where writes wait too. And under overload, batches start with less and
@@ -12,32 +13,40 @@
 //! A loader's batch is *patient*. While it waits, here or for the cluster's [turn](shoal_protocol::turns),
 //! its time starts afresh at every sign that the cluster works, and after its process has stood still.
 
+mod estimate;
+mod line;
+mod vigils;
+
 use std::num::NonZero;
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use shoal_protocol::Error;
 use shoal_protocol::turns::Verdict;
 
+pub use self::estimate::Estimate;
+use self::line::Line;
+pub use self::vigils::Vigil;
+use self::vigils::Vigils;
 use crate::options::Deadline;
-use crate::pacing::Pacing;
+use crate::pacing::{Entry, Pacing};
 use crate::process::lock;
 
-/// Batches of fewer nodes are never held back.
+/// Batches of fewer nodes are not large.
 const LARGE_BATCH: usize = 20_000;
-/// A batch is admitted only if it has more time left than the mean duration of a batch, plus this many
-/// mean deviations.
-const DEVIATIONS: f32 = 4.0;
-/// The weight of one batch in the moving averages.
-const GAIN: f32 = 0.125;
+/// The most recipes whose sizes are remembered.
+const MOST_RECIPES: usize = 1024;
 /// A batch waits for the process's first batch for at most this share of its timeout, and at most this
 /// long. A patient one waits for as long as the first gets answers.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
 /// The process has stood still if no waiting batch has run for a timeout divided by this, and at least this long.
 const STANDSTILL: (u32, Duration) = (4, Deadline::TICK.saturating_mul(4));
 
-/// One process's large batches.
+/// One process's reads.
 pub struct Admission {
+    pub line: Line,
+    pub vigils: Vigils,
     state: Mutex<State>,
     freed: Condvar,
     max_in_flight: usize,
@@ -50,12 +59,9 @@ struct State {
     /// A hash of the last large batch's number of seeds, fanouts and kind. A batch with another hash
     /// resets the averages.
     shape: Option<u64>,
-    mean_s: f32,
-    deviation_s: f32,
-    /// The shape of the last batch that might have been large, and was not.
-    small_shape: Option<u64>,
-    /// A hash of the last batch's fanouts and kind, and how many nodes it had for each seed.
-    growth: Option<(u64, usize)>,
+    time: Estimate,
+    /// For each recipe, how many seeds and nodes its last batch had.
+    sizes: HashMap<u64, (usize, usize)>,
     pacing: Pacing,
     /// When the cluster was last seen to work, or the process went on after standing still.
     progress: Option<Instant>,
@@ -93,16 +99,17 @@ pub struct First<'a>(&'a Admission);
 /// A batch that was let in, until it is dropped.
 pub struct Admitted<'a> {
     admission: &'a Admission,
-    shape: u64,
+    pub shape: u64,
     counted: bool,
     pub began: Instant,
-    was_queued: bool,
+    entry: Entry,
 }
 
 impl Default for Admission {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Self { state: Mutex::default(), freed: Condvar::new(), max_in_flight: cores + 1 }
+        let (line, vigils, state, freed) = Default::default();
+        Self { line, vigils, state, freed, max_in_flight: cores + 1 }
     }
 }
 
@@ -137,21 +144,32 @@ impl Admission {
 
     /// Notes the size of a batch. `recipe` is the same for batches that differ only in their seeds.
     pub fn note_size(&self, recipe: u64, seeds: usize, nodes: usize) {
-        lock(&self.state).growth = nodes.checked_div(seeds).map(|each| (recipe, each));
+        let sizes = &mut lock(&self.state).sizes;
+        if sizes.len() >= MOST_RECIPES {
+            sizes.clear();
+        }
+        sizes.insert(recipe, (seeds, nodes));
     }
 
-    /// The most nodes to expect of a batch, going by the last of its recipe. Few nodes fill their fanouts in every relation,
-    /// so the `bound` alone would have a scorer's handful of pairs wait for a turn among the trainers.
-    pub fn likely_nodes(&self, recipe: u64, seeds: usize, bound: usize) -> usize {
-        let growth = lock(&self.state).growth.filter(|it| it.0 == recipe);
-        growth.map_or(bound, |(_, each)| bound.min(seeds.saturating_mul(each + each / 2)))
-    }
-
-    /// Whether a batch of about `likely_nodes` counts as large, going by the last of its shape.
-    pub fn may_be_large(&self, shape: u64, likely_nodes: usize) -> bool {
+    /// Whether a batch of at most about `bound` nodes counts as large, going by the last of its recipe. It is `None` if it may
+    /// be, and there has been none. Few nodes fill their fanouts in every relation, so the `bound` alone would have a
+    /// scorer's handful of pairs wait for a turn among the trainers.
+    pub fn is_large(
+        &self,
+        (recipe, shape): (u64, u64),
+        seeds: usize,
+        bound: usize,
+    ) -> Option<bool> {
         let state = lock(&self.state);
-        (likely_nodes >= LARGE_BATCH && state.small_shape != Some(shape))
-            || state.shape == Some(shape)
+        let likely = match state.sizes.get(&recipe) {
+            Some(&(last_seeds, nodes)) if last_seeds == seeds => nodes,
+            Some(&(last_seeds, nodes)) => {
+                bound.min(seeds.saturating_mul(nodes + nodes / 2) / last_seeds.max(1))
+            }
+            None if bound >= LARGE_BATCH => return None,
+            None => bound,
+        };
+        Some(likely >= LARGE_BATCH || state.shape == Some(shape))
     }
 
     /// Whether a large batch must also wait for the cluster's turn.
@@ -176,22 +194,20 @@ impl Admission {
             let mut state = lock(&self.state);
             let deadline = state.renewed(*deadline);
             let counted = state.shape == Some(shape);
-            let needed = Duration::from_secs_f32(state.mean_s + DEVIATIONS * state.deviation_s);
-            // The estimate is capped. Otherwise, after slow batches during a fault, even a batch that
-            // has nearly all of its timeout left would be refused.
-            let late = deadline.left() <= needed.min(deadline.timeout / 2);
             let full = state.in_flight >= self.max_in_flight;
-            if counted && late && state.in_flight > 0 {
-                return Err(Error::unavailable(format!(
-                    "overloaded: a batch may take {needed:.1?} while others are in flight, and this \
-                     one has {:.1?} left: ask for fewer at a time, or allow each longer",
-                    deadline.left()
-                )));
+            if counted && state.in_flight > 0 {
+                state.time.slack(0, &deadline)?;
             }
             if !(counted && full) {
                 state.in_flight += usize::from(counted);
                 let began = Instant::now();
-                return Ok(Admitted { admission: self, shape, counted, began, was_queued: false });
+                return Ok(Admitted {
+                    admission: self,
+                    shape,
+                    counted,
+                    began,
+                    entry: Entry::WithoutTurn,
+                });
             }
             let wait = Deadline::TICK.min(deadline.left());
             drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
@@ -208,9 +224,21 @@ impl Drop for First<'_> {
 }
 
 impl Admitted<'_> {
+    /// Whether it has one of the places for large batches.
+    pub fn has_place(&self) -> bool {
+        self.counted
+    }
+
     /// Records that the batch has waited for the cluster's turn until now.
     pub fn was_queued(&mut self) {
-        (self.began, self.was_queued) = (Instant::now(), true);
+        (self.began, self.entry) = (Instant::now(), Entry::Queued);
+    }
+
+    /// Records that the batch has been given its turn.
+    pub fn got_turn(&mut self) {
+        if self.entry == Entry::WithoutTurn {
+            (self.began, self.entry) = (Instant::now(), Entry::AtOnce);
+        }
     }
 
     /// Records that the batch was unavailable.
@@ -222,17 +250,14 @@ impl Admitted<'_> {
     pub fn delivered(self, nodes: usize, timeout: Duration) -> Verdict {
         let (mut state, took) = (lock(&self.admission.state), self.began.elapsed());
         if nodes < LARGE_BATCH {
-            state.small_shape = Some(self.shape);
             return Verdict::Fair;
         }
         state.progress = Some(Instant::now());
-        let took_s = took.as_secs_f32();
         if state.shape.replace(self.shape) != Some(self.shape) {
-            (state.mean_s, state.deviation_s) = (took_s, 0.0);
+            state.time = Estimate::of(took);
         }
-        state.deviation_s += GAIN * ((took_s - state.mean_s).abs() - state.deviation_s);
-        state.mean_s += GAIN * (took_s - state.mean_s);
-        state.pacing.delivered(self.shape, took, timeout, self.was_queued)
+        state.time.observe(took);
+        state.pacing.delivered(self.shape, took, timeout, self.entry)
     }
 }
 
@@ -259,8 +284,9 @@ mod tests {
 
     /// An `Admission` that has learned that a batch of [`SHAPE`] takes `mean_s` seconds.
     fn knowing(mean_s: f32, max_in_flight: usize) -> Admission {
-        let state = State { shape: Some(SHAPE), mean_s, ..State::default() };
-        Admission { state: Mutex::new(state), freed: Condvar::new(), max_in_flight }
+        let time = Estimate::of(Duration::from_secs_f32(mean_s));
+        let state = State { shape: Some(SHAPE), time, ..State::default() };
+        Admission { state: Mutex::new(state), max_in_flight, ..Admission::default() }
     }
 
     #[test]
@@ -338,13 +364,12 @@ mod tests {
     #[test]
     fn a_few_seeds_need_no_turn_however_their_number_varies() {
         let admission = Admission::default();
-        let is_large = |recipe, seeds| {
-            admission.may_be_large(SHAPE, admission.likely_nodes(recipe, seeds, 2500 * seeds))
-        };
-        assert!(is_large(1, 10));
+        let is_large = |recipe, seeds| admission.is_large((recipe, SHAPE), seeds, 2500 * seeds);
+        assert_eq!(is_large(1, 10), None);
         admission.note_size(1, 10, 1800);
-        assert!(!is_large(1, 12) && !is_large(1, 64));
-        assert!(is_large(1, 1024) && is_large(2, 12));
+        admission.note_size(3, 10, 1500);
+        assert_eq!([is_large(1, 12), is_large(1, 64), is_large(3, 10)], [Some(false); 3]);
+        assert_eq!([is_large(1, 1024), is_large(2, 12)], [Some(true), None]);
     }
 
     #[test]
