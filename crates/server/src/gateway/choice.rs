@@ -108,6 +108,7 @@ mod tests {
             silent_since: (id == 4).then_some(Time(0)),
             short_of_space: false,
             memory_bytes: 0,
+            room_ahead: None,
             places: None,
             versions: Default::default(),
         };

@@ -112,7 +112,7 @@ fn a_server_that_is_nearly_full_has_less_go_ahead_of_the_clock_until_it_has_room
             sleep(10 * SECOND).await;
             Vec::from_iter(world.state().layout.roster().filter_map(|it| it.1.room_ahead))
         };
-        assert_eq!(reported(1000).await, []);
+        assert!(reported(1000).await.is_empty());
         assert!(matches!(reported(200).await[..], [bytes] if bytes < 25 << 20));
         assert!(matches!(reported(1000).await[..], [bytes] if bytes >= 64 << 20));
     });
