@@ -13,11 +13,11 @@ use std::ops::Bound;
 use shoal_wire::Wire;
 
 use shoal_protocol::bookmarks::{
-    FILES_PREFIX, KINSHIP_PREFIX, WRITES_PREFIX, ingested_records, passed, writes_of,
+    FILES_PREFIX, KINSHIP_PREFIX, REMOVAL_ORDER, WRITES_PREFIX, ingested_records, passed, writes_of,
 };
 use shoal_protocol::history::Mark;
 
-use crate::{Digest, Refusal, State};
+use crate::{Digest, Refusal, State, removal_order};
 
 const MAX_BOOKMARKS: usize = 10_000;
 /// No bookmark can have this name. It holds the digest of each list of bookmarks that the import was given.
@@ -125,6 +125,9 @@ impl Bookmarks {
         if by_identity && name.starts_with(KINSHIP_PREFIX) {
             return true;
         }
+        if name == REMOVAL_ORDER {
+            return removal_order::has_reached(own, value);
+        }
         let parse = |value| std::str::from_utf8(value).ok()?.parse::<Mark>().ok();
         let Some((wanted, own)) = parse(value).zip(parse(own)) else { return false };
         // An epoch's number may have been used again since. Only the graph itself knows its earlier branches.
@@ -133,7 +136,8 @@ impl Bookmarks {
         wanted.epoch <= own.epoch && wanted.branch == had.branch
     }
 
-    pub fn apply(&mut self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
+    /// Refuses a move that [`Bookmarks::apply`] would.
+    pub fn check(&self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
         if self.get(name) != from {
             return Err(Refusal::Bookmark(format!(
                 "bookmark {name:?} is not where this write expects: read it, and go on from there"
@@ -143,14 +147,22 @@ impl Bookmarks {
         let uncounted = later.take_while(|(name, _)| name.starts_with(WRITES_PREFIX)).count();
         let count = self.0.len() - usize::from(self.0.contains_key(IMPORTED)) - uncounted;
         let count = if name.starts_with(WRITES_PREFIX) { uncounted } else { count };
-        if to.is_empty() {
-            self.0.remove(name);
-        } else if count < MAX_BOOKMARKS || self.0.contains_key(name) {
-            self.0.insert(name.clone(), to.clone());
-        } else {
+        if !(to.is_empty() || count < MAX_BOOKMARKS || self.0.contains_key(name)) {
             let problem = format!("there are {MAX_BOOKMARKS} bookmarks already: delete old ones");
             return Err(Refusal::Bookmark(problem));
         }
+        Ok(())
+    }
+
+    pub fn apply(
+        &mut self,
+        moved @ BookmarkMove { name, to, .. }: &BookmarkMove,
+    ) -> Result<(), Refusal> {
+        self.check(moved)?;
+        match to.is_empty() {
+            true => self.0.remove(name),
+            false => self.0.insert(name.clone(), to.clone()),
+        };
         Ok(())
     }
 }

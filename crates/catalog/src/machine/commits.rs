@@ -58,12 +58,16 @@ impl Catalog {
             }
         })?;
         self.require_durable(commit)?;
-        if let Some(bookmark) = &commit.bookmark {
+        if commit.lacks_strings {
+            commit.bookmark.iter().try_for_each(|it| self.bookmarks.check(it))?;
+            self.arbiter.refuse(commit.write);
+            return Err(Refusal::Unnamed);
+        } else if let Some(bookmark) = &commit.bookmark {
             self.bookmarks.apply(bookmark)?;
         }
 
         self.clock.iter_mut().for_each(|clock| clock.filled_until.extend(filled));
-        self.note_given_time(commit);
+        self.note_for_proofs(commit, record.epoch);
         self.position.0 += 1;
         self.extend_history(record.epoch);
         let write =
@@ -86,9 +90,11 @@ impl Catalog {
             latest: admitted.dating.map(|it| it.latest),
             has_feeds: admitted.dating.is_some_and(|it| it.has_feeds),
             reached: admitted.dating.and_then(|it| it.reached),
+            floor: self.floor(),
             erased: commit.erases.as_ref().map(|step| self.erase(step, &nodes, record.epoch)),
         });
         self.note_times(commit, admitted);
+        self.keep_strings_of(&nodes);
         Ok(ack)
     }
 

@@ -123,6 +123,7 @@ impl Catalog {
             at: self.state.now,
             writes: Vec::new(),
             new_clock: None,
+            floor: None,
         };
         // A step of an erasure comes first, since its epoch takes no other write.
         let is_erasure = |it: &(&Command, _)| it.0.commit().is_some_and(|it| it.erases.is_some());
@@ -157,6 +158,7 @@ impl Catalog {
         let now = self.moment();
         self.clock.iter_mut().for_each(|clock| clock.tick(now));
         record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
+        record.floor = self.floor();
         for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
             if let Command::ChangeRules { change, nonce, known_version } = command {
                 *verdict = self.in_turn(
@@ -274,6 +276,7 @@ impl Catalog {
             Command::Purge(through) => Ok(self.hurry_purge(*through)),
             Command::Purged { by, epoch } => self.purged(*by, *epoch),
             Command::Unnamed(epoch) => Ok(self.unnamed(*epoch)),
+            Command::Erasing(notice) => self.take_notice(notice),
             Command::ReadClock => self.read_clock(),
             Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
