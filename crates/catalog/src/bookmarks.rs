@@ -13,7 +13,8 @@ use std::ops::Bound;
 use shoal_wire::Wire;
 
 use shoal_protocol::bookmarks::{
-    FILES_PREFIX, KINSHIP_PREFIX, REMOVAL_ORDER, WRITES_PREFIX, ingested_records, passed, writes_of,
+    FILES_PREFIX, KINSHIP_PREFIX, REMOVAL_ORDER, WRITES_PREFIX, files_of, ingested_records, passed,
+    writes_of,
 };
 use shoal_protocol::history::Mark;
 
@@ -106,6 +107,25 @@ impl Bookmarks {
     pub fn lacks<'a>(&self, state: &State, other: &'a Self, by_identity: bool) -> Option<&'a str> {
         let mut names = other.0.keys().map(String::as_str);
         names.find(|name| !self.has_reached(state, name, other.get(name), by_identity))
+    }
+
+    /// The name of one of the `other` bookmarks that begins as its twin here does, but that no ingest is known to own.
+    /// Only an ingest of files has more in its bookmark than says how far it has come.
+    pub fn mistakes<'a>(&self, other: &'a Self) -> Option<&'a str> {
+        let is_mistaken = |name: &&str| {
+            let (own, wanted, files) = (self.get(name), other.get(name), files_of(name));
+            let has_files = |it: &Self| it.0.keys().any(|name| name.starts_with(&files));
+            own != wanted
+                && ingested_records(own).is_some_and(|it| Some(it) == ingested_records(wanted))
+                && !has_files(self)
+                && !has_files(other)
+        };
+        other
+            .0
+            .keys()
+            .map(String::as_str)
+            .filter(|it| !it.starts_with(KINSHIP_PREFIX))
+            .find(is_mistaken)
     }
 
     fn has_reached(&self, state: &State, name: &str, value: &[u8], by_identity: bool) -> bool {

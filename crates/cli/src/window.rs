@@ -13,8 +13,8 @@ pub struct Args {
     cluster: Cluster,
     #[command(flatten)]
     graph: GraphName,
-    /// From now on, keep the edges that are at most this much older than the clock: a number in the graph's
-    /// unit or, for timestamps, a duration such as 180d. Edges that have left the window do not come back.
+    /// From now on, keep the edges that are at most this much older than the clock: a duration such as 180d
+    /// or, if its times are plain integers, a number. Edges that have left the window do not come back.
     #[arg(long, value_name = "N")]
     set: Option<Span>,
     /// In a graph with types, change only the window of this relation, as in account,pays,merchant.
@@ -36,7 +36,9 @@ pub fn run(args: Args) -> Result<()> {
     let (client, call) = (Client::connect(&args.cluster.addresses, options)?, Call::default());
     let schema = client.newest_schema(&call)?;
     let unit = schema.timed.context("this graph has no times: import it with --time")?.unit;
-    let count = |flag, span: Option<Span>| span.map(|it| it.in_unit(flag, unit, 1)).transpose();
+    let count = |flag, span: Option<Span>| {
+        span.map(|it| it.require_unit(flag, unit)?.in_unit(flag, unit, 1)).transpose()
+    };
     let (window, row_step) = (count("--set", args.set)?, count("--row-step", args.row_step)?);
     let tables = match &args.edge_type {
         Some(names) => {

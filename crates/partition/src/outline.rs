@@ -76,6 +76,7 @@ impl<'a> Outline<'a> {
                 schema.add_group(table, &group.name, group.columns, group.dtype);
             }
         }
+        options.time.require_units(&input)?;
         let windows = options.time.windows(&input)?;
         schema.timed = options.time.rules(input.time_unit(), &windows)?;
 

@@ -32,6 +32,18 @@ pub struct TimeOptions {
 }
 
 impl TimeOptions {
+    /// Refuses a window or a step that a user has given as a plain number, if the times are timestamps.
+    pub(crate) fn require_units(self, input: &Input<'_>) -> Result<()> {
+        let unit = input.time_unit().flatten().filter(|_| input.is_users_own());
+        let windows = input.relations.iter().map(|it| it.options.window).chain([self.window]);
+        for (flag, span) in
+            windows.map(|it| ("--window", it)).chain([("--row-step", self.row_step)])
+        {
+            span.map(|it| it.require_unit(flag, unit)).transpose()?;
+        }
+        Ok(())
+    }
+
     /// The window of each relation, if it has times. The window itself is `None` if it keeps all its edges.
     pub(crate) fn windows(self, input: &Input<'_>) -> Result<Vec<Option<Option<i64>>>> {
         let window = |relation: &RelationInput<'_>| {

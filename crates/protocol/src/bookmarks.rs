@@ -1,6 +1,7 @@
 //! The bookmarks that Shoal itself keeps. All others mean something only to their writers.
 
 use shoal_types::{GraphId, mix};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::history::Mark;
 
@@ -10,6 +11,11 @@ use crate::history::Mark;
 pub const WRITES_PREFIX: &str = "writes to graph ";
 /// Begins the names of the bookmarks in which `shoal ingest` lists its files. They stand for no records.
 pub const FILES_PREFIX: &str = "files of ingest ";
+
+/// Begins the names of the bookmarks in which the ingest of this `name` lists its files.
+pub fn files_of(name: &str) -> String {
+    format!("{FILES_PREFIX}{:016x}, ", xxh3_64(name.as_bytes()))
+}
 
 /// The name of the bookmark for this graph's own writes.
 pub fn writes_of(graph: GraphId) -> String {
@@ -42,6 +48,9 @@ pub const EDGE_COUNTS: &str = "writes to graph of kin: counts of edges";
 /// Holds the last epoch in which the graph took records under an ingest's bookmark from before [`WHOLE_INGEST`].
 pub const PARTIAL_INGEST: &str = "writes to graph of kin: partial ingest";
 
+/// Begins the names that [`overtaken`] gives.
+pub const OVERTAKEN_PREFIX: &str = "writes to graph of kin: overtaken ";
+
 /// The first version of an ingest's bookmark whose digest covers `known_at`.
 pub const WHOLE_INGEST: u8 = 4;
 
@@ -57,6 +66,11 @@ pub fn all_of(graph: GraphId) -> String {
 /// does so once it has written exactly those records, and more.
 pub fn passed(name: &str) -> String {
     format!("{PASSED_PREFIX}{:016x}", digest_of_name(name))
+}
+
+/// The name of the bookmark that holds the earliest time with which a copy's `feed` was late because it had been idle.
+pub fn overtaken(feed: &str) -> String {
+    format!("{OVERTAKEN_PREFIX}{:016x}", digest_of_name(feed))
 }
 
 /// Whether only an operator may move this bookmark, since a swap takes it as proof of what other writers did.

@@ -64,6 +64,12 @@ impl Clock {
         }
     }
 
+    /// Whether a record of this `time` is late only because the clock has gone on without its feed, further than the parent's had.
+    pub fn has_overtaken(&self, name: Option<&str>, time: Time) -> bool {
+        let held = self.feed(name).map(|it| it.reached.max(it.passed).unwrap_or(Time::MIN));
+        held.is_some_and(|held| held.max(time) < self.now)
+    }
+
     /// The latest time that the graph has been given, with what the graph that it is a copy of had ahead of its clock.
     pub fn latest_with_copied(&self, rules: &Timed) -> Time {
         self.latest.max(rules.last_edge_ahead.unwrap_or(Time::MIN))

@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_protocol::bookmarks::{
     EXPORTED_ORIGIN, FEEDS_PREFIX, FILES_PREFIX, GIVEN_TIMES, LATEST_WRITER, NOT_YET_PASSED,
-    ORIGIN, PARENT, PARTIAL_INGEST, Parent, REMOVAL_ORDER, WRITES_PREFIX, all_of, digest_of_name,
-    ingested_records, is_partial_ingest, writes_of,
+    ORIGIN, OVERTAKEN_PREFIX, PARENT, PARTIAL_INGEST, Parent, REMOVAL_ORDER, WRITES_PREFIX, all_of,
+    digest_of_name, ingested_records, is_partial_ingest, overtaken, writes_of,
 };
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_protocol::version::Level;
-use shoal_types::{Epoch, GraphId, Schema, mix};
+use shoal_types::{Epoch, GraphId, Schema, Time, mix};
 
 use super::{Catalog, invalid};
 use crate::{Commit, Refusal};
@@ -32,6 +32,10 @@ enum Lack<'a> {
     Clock,
     /// It has not declared this feed.
     Feed(String),
+    /// It had records of this feed late, since the feed had been idle there.
+    Overtaken(String),
+    /// It lacks a type of node or a relation.
+    Table,
     /// It does not know a column of times, or that times have a zone.
     TimeColumns,
 }
@@ -45,7 +49,9 @@ impl Catalog {
             all.remove(PARTIAL_INGEST);
             all.insert(EXPORTED_ORIGIN.into(), self.origin());
             all.insert(PARENT.into(), Parent(self.id(), self.state.mark()).encode());
-            all.retain(|name, _| !name.starts_with(FEEDS_PREFIX));
+            all.retain(|name, _| {
+                !name.starts_with(FEEDS_PREFIX) && !name.starts_with(OVERTAKEN_PREFIX)
+            });
             let feeds =
                 self.clock.as_ref().map(|it| shoal_wire::encode(&it.status(self.state.now)));
             let pages = feeds.iter().flat_map(|it| it.chunks(MAX_NAME_BYTES)).enumerate();
@@ -60,6 +66,7 @@ impl Catalog {
         if !self.state.layout.has(Level::WHOLE_RECORDS) {
             return;
         }
+        self.note_overtaken_feed(commit);
         let writer = commit.bookmark.as_ref().map_or(0, |it| digest_of_name(&it.name));
         // With feeds, a removal takes the same edges whichever writer is faster.
         let removals = if self.has_feeds() { 0 } else { commit.removals };
@@ -68,6 +75,39 @@ impl Catalog {
         if is_partial && self.clock.is_some() && commit.rows | commit.edges | commit.removals > 0 {
             self.bookmarks.set(PARTIAL_INGEST, epoch.0.to_le_bytes());
         }
+    }
+
+    /// Notes a write to a copy that is late because its feed had been idle. Its parent may have had it on time.
+    fn note_overtaken_feed(&mut self, commit: &Commit) {
+        let Some((feed, times)) = commit.feed().zip(commit.times) else { return };
+        let is_late =
+            self.clock.as_ref().is_some_and(|it| it.has_overtaken(Some(feed), times.earliest));
+        if is_late && !self.bookmarks.get(PARENT).is_empty() {
+            let earliest =
+                self.overtaken_at(feed).map_or(times.earliest, |it| it.min(times.earliest));
+            self.bookmarks.set(&overtaken(feed), earliest.to_le_bytes());
+        }
+    }
+
+    fn overtaken_at(&self, feed: &str) -> Option<Time> {
+        self.bookmarks.get(&overtaken(feed)).try_into().ok().map(Time::from_le_bytes)
+    }
+
+    /// A feed that has been overtaken in a younger `heir`, at a time which it has reached here.
+    fn feed_overtaken_in(&self, heir: &Self) -> Option<String> {
+        let clock = self.clock.as_ref().filter(|_| self.begun < heir.begun)?;
+        let mut feeds = clock.status(self.state.now).feeds.into_iter();
+        let found =
+            feeds.find(|it| heir.overtaken_at(&it.name).is_some_and(|at| Some(at) <= it.reached));
+        found.map(|it| it.name)
+    }
+
+    /// A client that had connected before a type was added exports the graph without that type.
+    fn has_table_lacked_by(&self, heir: &Self) -> bool {
+        self.state.schema().zip(heir.state.schema()).is_some_and(|(own, heirs)| {
+            own.node_types.iter().any(|it| heirs.type_named(&it.name).is_err())
+                || own.relations.iter().any(|it| heirs.relation_named(own.triple(it)).is_err())
+        })
     }
 
     /// Whether an ingest may have given this graph records, since its ways parted from those of an `other`, that have the
@@ -139,7 +179,10 @@ impl Catalog {
 
     fn lacked_by(&self, heir: &Self) -> Option<Lack<'_>> {
         let by_identity = self.state.layout.uses(13);
+        let is_careful = self.state.layout.has(Level::WHOLE_RECORDS);
         let bookmark = heir.bookmarks.lacks(&heir.state, &self.bookmarks, by_identity);
+        let bookmark =
+            bookmark.or_else(|| heir.bookmarks.mistakes(&self.bookmarks).filter(|_| is_careful));
         if !by_identity {
             return bookmark.map(Lack::Bookmark);
         }
@@ -156,7 +199,9 @@ impl Catalog {
             Some(name) if count(heir, name) > count(self, name) => Some(Lack::Digest(name)),
             Some(name) => Some(Lack::Bookmark(name)),
             None if heir.has_forgotten_times_of(self) => Some(Lack::TimeColumns),
-            None => self.feed_lacked_by(heir).map(Lack::Feed),
+            None if is_careful && self.has_table_lacked_by(heir) => Some(Lack::Table),
+            None => (self.feed_lacked_by(heir).map(Lack::Feed))
+                .or_else(|| self.feed_overtaken_in(heir).map(Lack::Overtaken)),
         };
         lack.or((heir.clock_time() < self.clock_time()).then_some(Lack::Clock))
     }
@@ -264,6 +309,13 @@ impl Lack<'_> {
             ),
             Self::Feed(ref feed) => format!(
                 "{name:?} has the feed {feed:?}, which would be late in {heir:?}. Declare it there too"
+            ),
+            Self::Overtaken(ref feed) => format!(
+                "the feed {feed:?} was idle in {heir:?}, so its next records were late there, which changes the \
+                 past. Import a new export, and keep all its feeds running"
+            ),
+            Self::Table => format!(
+                "{heir:?} lacks a type of node or a relation of {name:?}. Export and import with this release"
             ),
             Self::TimeColumns => format!(
                 "{heir:?} does not know the columns of times of {name:?}, or their zone, so an ingest could \

@@ -127,7 +127,7 @@ impl Catalog {
 }
 
 impl Commit {
-    fn feed(&self) -> Option<&str> {
+    pub(super) fn feed(&self) -> Option<&str> {
         self.bookmark.as_ref().map(|it| it.name.as_str())
     }
 }

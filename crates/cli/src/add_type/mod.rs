@@ -146,7 +146,10 @@ impl EdgeArgs {
             key: key.into(),
             attributes: named(self.edge_attr),
             edge_ids: self.edge_id,
-            window: self.window.map(|it| it.in_unit("--window", unit, 1)).transpose()?,
+            window: self
+                .window
+                .map(|it| it.require_unit("--window", unit)?.in_unit("--window", unit, 1))
+                .transpose()?,
             directed: self.directed,
             repeats: if self.repeats.as_deref() == Some("merge") {
                 Repeats::Merge

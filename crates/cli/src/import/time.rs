@@ -12,7 +12,7 @@ pub struct Args {
     // a graph without one. It is off because it deletes data. Set it if old edges no longer matter.
     // See journal/stripes.md.
     /// Keep only the edges that are at most this much older than the latest time. Each length of time
-    /// is a number in the unit of the times or, for timestamps, a duration such as 30d.
+    /// is a duration such as 30d or, if the times are plain integers, a number.
     #[arg(long, value_name = "N")]
     window: Option<Span>,
     // This makes memory follow the living nodes, and not all that there ever were. The gain was not

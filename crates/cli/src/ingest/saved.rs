@@ -14,9 +14,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use shoal_client::{Bookmark, Call, Error, Write};
-use shoal_protocol::bookmarks::{FILES_PREFIX, PARENT, Parent};
+use shoal_protocol::bookmarks::{PARENT, Parent, files_of};
 use shoal_types::GraphId;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::feed::Feed;
 use super::order::Order;
@@ -174,6 +173,6 @@ impl Feed {
     }
 
     fn prefix(&self) -> String {
-        format!("{FILES_PREFIX}{:016x}, ", xxh3_64(self.name.as_bytes()))
+        files_of(&self.name)
     }
 }

@@ -162,6 +162,11 @@ impl<'a> Input<'a> {
         self.sources().filter_map(Source::last_row_ahead).max()
     }
 
+    /// See [`Source::is_users_own`].
+    pub(crate) fn is_users_own(&self) -> bool {
+        self.sources().all(Source::is_users_own)
+    }
+
     /// See [`Source::clock`].
     pub(crate) fn clock(&self) -> Option<Time> {
         self.sources().filter_map(Source::clock).max()

@@ -78,6 +78,11 @@ pub trait Source: Sync {
         None
     }
 
+    /// Whether it is a user's own tables, whose options a person has typed. Those of an export count its unit.
+    fn is_users_own(&self) -> bool {
+        false
+    }
+
     /// If this is an export of a graph with times, the clock that the graph had.
     fn clock(&self) -> Option<Time> {
         None

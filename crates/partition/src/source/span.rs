@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use shoal_types::TimeUnit;
+use shoal_types::{TimeUnit, format_span};
 
 use crate::{Error, Result};
 
@@ -27,6 +27,18 @@ impl FromStr for Span {
 }
 
 impl Span {
+    /// Refuses a plain number for a graph with timestamps, where `30` for `30d` would delete nearly all of its past.
+    pub fn require_unit(self, flag: &str, unit: Option<TimeUnit>) -> Result<Self> {
+        match self {
+            Self::Ticks(ticks) if unit.is_some() => {
+                let problem =
+                    format!("{ticks} would mean {} on this graph", format_span(ticks, unit));
+                Err(Error::input(flag, problem, "Give it a unit, as in 30d"))
+            }
+            _ => Ok(self),
+        }
+    }
+
     /// Its length in a graph's unit, which must be at `least` so much. An error names the `flag`.
     pub fn in_unit(self, flag: &str, unit: Option<TimeUnit>, least: i64) -> Result<i64> {
         let ticks = match (self, unit) {

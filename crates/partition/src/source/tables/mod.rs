@@ -357,6 +357,10 @@ impl Source for Tables {
             .map(|(table, read)| self.description.first_name_of(table, read.as_ref()?))
     }
 
+    fn is_users_own(&self) -> bool {
+        !self.description.is_of_export()
+    }
+
     fn has_zone(&self) -> bool {
         self.has_zone
     }
