@@ -1,4 +1,4 @@
-"""No request and no ordinary fault takes a server past its memory, or has writes refused for good.
+"""No request and no ordinary fault takes a server past its memory.
 
 As in `test_budget.py`, the servers' limit is one that the kernel does not enforce.
 """
@@ -83,13 +83,13 @@ def set_limit(cluster, mebibytes):
     resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (mebibytes * MIB, -1))
 
 
-def pay(graph, feed, number, count, nodes, **options):
+def pay(graph, feed, number, count, nodes):
     """The write with this number of a feed, whose edges have 64 attributes."""
     src, dst = np.random.default_rng(number).integers(nodes, size=(2, count))
     move = feed, str(number or ""), str(number + 1)
     attributes = np.ones((count, 64), np.float32)
     write = {"time": 10 + number, "edge_attr": attributes, "key": f"{feed}:{number}"}
-    return graph.write(src=src, dst=dst, bookmark=move, **write, **options)
+    return graph.write(src=src, dst=dst, bookmark=move, **write)
 
 
 def with_feeds(cluster, nodes, dim):
