@@ -438,12 +438,16 @@ impl Graph {
                 return Err("the records of a sequence are out of order");
             }
         }
+        // A feed that is behind the clock is late only by the time that it had reached.
+        let reached = write.bookmark.as_ref().and_then(|it| self.feeds.get(&it.name));
+        let expected =
+            reached.filter(|&&it| it > Time::MIN).map_or(self.clock, |&it| it.min(self.clock));
         for &time in write.time.iter().chain(&write.row_time) {
             if time == Time::MIN || time == Time::MAX {
                 return Err("a time is not valid");
             }
             if self.latest > Time::MIN
-                && (timed.max_late.is_some_and(|limit| self.clock.saturating_sub(time) > limit)
+                && (timed.max_late.is_some_and(|limit| expected.saturating_sub(time) > limit)
                     || timed.max_jump.is_some_and(|limit| time - self.latest > limit))
             {
                 return Err("a time is too far from the clock");
