@@ -163,7 +163,7 @@ fn open(args: &Args, client: &Client, names: Option<Arc<Names>>) -> Result<Table
         time_unit: timed.and_then(|it| it.unit),
         features: crate::columns::names(&args.features),
         dtype: args.dtype,
-        casts: Casts { round: args.round, fill_nulls: args.fill_nulls, rounds_twice: false },
+        casts: Casts { round: args.round, fill_nulls: args.fill_nulls, ..Casts::default() },
         ..Columns::default()
     };
     let mut source = Tables::open_any(Some(&args.table), None, columns)?;
