@@ -2,21 +2,24 @@
 //!
 //! The names are kept in a *table*, which is a hidden graph whose rows hold them. A name's possible
 //! ids, its *candidates*, are a sequence of hashes of it, and it gets the first that is free. See
-//! [`shoal_types::names`].
+//! [`shoal_types::names`]. An erasure may free an earlier candidate than a name's own, so a search then looks a little further.
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use shoal_protocol::Error;
-use shoal_types::PartitionId;
 use shoal_types::names::{NameTable, candidate};
+use shoal_types::{Epoch, PartitionId};
 
 use crate::options::Deadline;
 use crate::{At, Call, Client, Options, Source, Write};
 
 /// The most rows, in bytes, that one call to the table reads or writes.
 const PAGE_BYTES: usize = 2 << 20;
+/// A search looks at this many candidates after a free one. Among three billion names, about one has its second candidate,
+/// and the chance that any has its fourth is below one in 10^18.
+const LOOK_AHEAD: u64 = 2;
 
 /// A connection to the table of a graph's names.
 ///
@@ -42,6 +45,19 @@ pub enum Found {
     /// The name has no id yet. A name has a sequence of possible ids, and this is the first that no
     /// other name has taken.
     Free(i64),
+}
+
+impl Found {
+    /// The id that the name has or would get.
+    pub fn id(&self) -> i64 {
+        let (Self::Id(id) | Self::Free(id)) = *self;
+        id
+    }
+
+    /// Whether the name has no id.
+    pub fn is_free(&self) -> bool {
+        matches!(self, Self::Free(_))
+    }
 }
 
 /// Whether the catalog is asked before an id counts as free. That takes several more rounds.
@@ -113,34 +129,31 @@ impl Names {
         )
     }
 
-    /// The id that each name has or would get, for a read in which a node may be missing, and whether it has none yet.
-    /// As any read, it may be a moment behind other clients' writes.
+    /// The id that each name has or would get, for a read in which a node may be missing. It does not need the catalog,
+    /// and so may not know a recent name.
     ///
-    /// Another name may take such an id. So if a node turns out to have it, call this again and compare.
-    pub fn likely_ids(&self, names: &[&str], call: &Call) -> Result<Vec<(i64, bool)>, Error> {
-        let deadline = self.client.deadline(call);
-        let is_incomplete = |all: &Vec<_>| all.iter().any(|it| matches!(it, Found::Free(_)));
-        let all = self.look_up(
-            || self.search(names, Sure::No, deadline, call),
-            is_incomplete,
-            deadline,
-            call,
-        )?;
-        let id = |found| match found {
-            Found::Id(id) => (id, false),
-            Found::Free(id) => (id, true),
-        };
-        Ok(all.into_iter().map(id).collect())
+    /// If a node turns out to have an id that was free, that may be another name's: see [`Names::find_surely`].
+    pub fn guess(&self, names: &[&str], call: &Call) -> Result<Vec<Found>, Error> {
+        self.search(names, Sure::No, self.client.deadline(call), call)
     }
 
     /// As [`Names::find`], with every name that has an id by now.
-    pub fn ids_to_be(&self, names: &[&str], call: &Call) -> Result<Vec<i64>, Error> {
-        let (deadline, mut found) = (self.client.deadline(call), self.find(names, call)?);
-        if found.iter().any(|it| matches!(it, Found::Free(_))) {
+    pub fn find_surely(&self, names: &[&str], call: &Call) -> Result<Vec<Found>, Error> {
+        let deadline = self.client.deadline(call);
+        let mut found = self.search(names, Sure::No, deadline, call)?;
+        let free = Vec::from_iter((0..names.len()).filter(|&at| found[at].is_free()));
+        if !free.is_empty() {
             self.catch_up(&rest(deadline, call))?;
-            found = self.find(names, &rest(deadline, call))?;
+            let again = Vec::from_iter(free.iter().map(|&at| names[at]));
+            let again = self.search(&again, Sure::No, deadline, call)?;
+            free.into_iter().zip(again).for_each(|(at, it)| found[at] = it);
         }
-        Ok(found.into_iter().map(|(Found::Id(id) | Found::Free(id))| id).collect())
+        Ok(found)
+    }
+
+    /// The ids that [`Names::find_surely`] gives.
+    pub fn ids_to_be(&self, names: &[&str], call: &Call) -> Result<Vec<i64>, Error> {
+        Ok(self.find_surely(names, call)?.iter().map(Found::id).collect())
     }
 
     /// Asks the catalog, so that later look-ups find every name that has an id by now.
@@ -307,6 +320,7 @@ impl Names {
     ) -> Result<Vec<Found>, Error> {
         let (mut found, mut open) =
             (vec![Found::Free(0); names.len()], Vec::from_iter(0..names.len()));
+        let mut free = Vec::new();
         for attempt in 0.. {
             if open.is_empty() {
                 break;
@@ -315,11 +329,23 @@ impl Names {
             let held = self.read(&candidates, sure, deadline, call)?;
             for (at, id) in std::mem::take(&mut open).into_iter().zip(candidates) {
                 match held.get(&id) {
-                    None => found[at] = Found::Free(id),
+                    None => {
+                        found[at] = Found::Free(id);
+                        free.push((at, attempt));
+                    }
                     Some(name) if **name == *names[at].as_bytes() => found[at] = Found::Id(id),
                     Some(_) => open.push(at),
                 }
             }
+        }
+        if self.table.lacks_erased || self.client.last_erasure() > Epoch(0) {
+            let later = |&(at, attempt): &(usize, u64)| {
+                (1..=LOOK_AHEAD).map(move |more| (at, candidate(names[at], attempt + more)))
+            };
+            let later = Vec::from_iter(free.iter().flat_map(later));
+            let held = self.read(&Vec::from_iter(later.iter().map(|it| it.1)), sure, deadline, call)?;
+            let is_own = |&(at, id): &(usize, i64)| held.get(&id).is_some_and(|it| **it == *names[at].as_bytes());
+            later.into_iter().filter(is_own).for_each(|(at, id)| found[at] = Found::Id(id));
         }
         Ok(found)
     }
@@ -332,6 +358,9 @@ impl Names {
         deadline: Deadline,
         call: &Call,
     ) -> Result<HashMap<i64, Box<[u8]>>, Error> {
+        if ids.is_empty() {
+            return Ok(HashMap::default());
+        }
         self.follow_servers(deadline);
         let (width, mut held) = (self.table.width as usize, HashMap::default());
         let mut distinct = ids.to_vec();

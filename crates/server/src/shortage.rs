@@ -4,6 +4,9 @@
 
 use shoal_protocol::{Error, Full, Lack, Resource, ServerId};
 
+/// The most entries that one write may remove from a partition, besides the first of each removal. That takes about a second.
+pub(crate) const MOST_REMOVED: u64 = 1 << 18;
+
 /// Why room was not promised.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Shortage {
@@ -41,6 +44,9 @@ pub enum Shortage {
         /// The most bytes that the server could give.
         most: u64,
     },
+    /// A replica applies an epoch's removals at once, and other writes wait meanwhile.
+    #[error("its removals take {0} entries of one partition's lists, where {MOST_REMOVED} may go at once: split the write")]
+    TooManyRemoved(u64),
 }
 
 /// Why a question to a server has no answer.
@@ -57,7 +63,7 @@ pub enum Declined {
 shoal_wire::oneof! {
     Shortage {
         1: Busy, 2: Queue, 3: Rows, 4: Full(1: resource, 2: figures),
-        5: Never { 1: resource, 2: needed, 3: most }, 6: AsBefore
+        5: Never { 1: resource, 2: needed, 3: most }, 6: AsBefore, 460: TooManyRemoved(1: entries)
     }
     Declined { 1: Short(1: shortage), 2: Failed(1: why) }
 }

@@ -4,7 +4,7 @@
 //! has. The graph's *table of names* records which name has which id. It is a hidden companion graph
 //! without edges, in which the row of a node is its name. A row is written once and never changes, and
 //! every look-up compares the whole name. So two names never get one id, however their hashes collide.
-//! No name is ever removed, so the table of a graph that drops idle nodes is kept on disk.
+//! Only an erasure removes a name, so the table of a graph that drops idle nodes is kept on disk.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,8 +21,11 @@ pub struct NameTable {
     pub digest: u64,
     /// The most bytes that a name may have. It is a multiple of four.
     pub width: u32,
+    /// Whether it was imported from a graph that had erased names. It does not know which, and their ids are free.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_erased: bool,
 }
-shoal_wire::message! { NameTable { 1: digest, 2: width } }
+shoal_wire::message! { NameTable { 1: digest, 2: width, 460: lacks_erased } }
 
 impl NameTable {
     /// The width of a table whose names are no longer, unless the user chooses another.

@@ -62,7 +62,7 @@ pub fn replica(dir: &Path, schema: &Schema) -> Replica {
 
 /// Makes in `dir` a replica of a table of string ids, whose archive has stripes and a run.
 pub fn table_of_names(dir: &Path) -> Replica {
-    let table = NameTable { digest: 0, width: 64 };
+    let table = NameTable { digest: 0, width: 64, lacks_erased: false };
     let schema = Schema::plain(GraphId(0), 1, 16, Dtype::Float32)
         .with_node_type(|it| it.names = Some(table));
     let mut writer = SegmentWriter::with_stripes_of(4 << 10, dir, &schema, PARTITION).unwrap();

@@ -136,7 +136,7 @@ fn a_swap_or_a_drop_acts_once_and_takes_the_companion_along() {
 #[test]
 fn a_graph_keeps_its_string_ids_wherever_a_drop_of_them_falls_in_its_import() {
     let begin = |name: &str, id| {
-        let names = Some(NameTable { digest: 1, width: 8 });
+        let names = Some(NameTable { digest: 1, width: 8, lacks_erased: false });
         let schema = Box::new(schema(id, 3).with_node_type(|it| it.names = names));
         Order::BeginImport { name: name.into(), schema, fingerprint: 1, width: 0 }
     };

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use shoal_client::{Call, Names};
 use shoal_types::names::candidate;
 
+use super::strings::Strings;
+
 /// The exported nodes that did not get the first hash of their string, by their integer ids.
 #[derive(Default)]
 pub struct Collisions(Mutex<BTreeMap<i64, String>>);
@@ -43,8 +45,9 @@ impl Collisions {
         }
     }
 
-    /// The strings of those nodes, each after the strings that had taken its earlier hashes.
-    pub fn in_order(self, names: &Names) -> Result<Vec<String>> {
+    /// The strings of those nodes, each after the strings that had taken its earlier hashes. One that has been erased is
+    /// given as a node without a string is.
+    pub fn in_order(self, names: &Strings) -> Result<Vec<String>> {
         let mut ordered = Vec::new();
         for (id, name) in self.0.into_inner() {
             add(id, name, names, &mut ordered)?;
@@ -53,13 +56,16 @@ impl Collisions {
     }
 }
 
-fn add(id: i64, name: String, names: &Names, ordered: &mut Vec<String>) -> Result<()> {
+fn add(id: i64, name: String, names: &Strings, ordered: &mut Vec<String>) -> Result<()> {
     if ordered.contains(&name) {
+        return Ok(());
+    } else if names.nameless_prefix().is_some_and(|it| name.starts_with(it)) {
+        ordered.push(name);
         return Ok(());
     }
     let hashes = (0..).map(|attempt| candidate(&name, attempt));
     let taken = Vec::from_iter(hashes.take_while(|&hash| hash != id));
-    for (&id, holder) in taken.iter().zip(names.names(&taken, &Call::default())?) {
+    for (&id, holder) in taken.iter().zip(names.of(&taken)?) {
         add(id, holder, names, ordered)?;
     }
     ordered.push(name);

@@ -337,7 +337,8 @@ fn write(
     if schema.timed.is_some_and(|rules| rules.drop_idle) {
         names.iter().for_each(|it| collisions.note_dropped(&it.names));
     }
-    let colliding = names.as_ref().map(|it| collisions.in_order(&it.names)).transpose()?;
+    let has_nameless = names.as_ref().is_some_and(|it| it.nameless_prefix().is_some());
+    let colliding = names.as_ref().map(|it| collisions.in_order(it)).transpose()?;
     let (all, feeds) = match bookmarks {
         Bookmarks::Exact(all, feeds) => (Some(all), feeds.as_ref()),
         _ => (None, None),
@@ -374,10 +375,18 @@ fn write(
         "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });
     if let Some(prefix) = names.as_ref().and_then(Strings::nameless_prefix) {
-        eprintln!(
-            "warning: some nodes have no string id. Each is exported as {prefix:?} and its integer"
-        );
+        if has_nameless {
+            eprintln!("warning: some nodes have no string id. Each is exported as {prefix:?} and its integer");
+        }
+        // An earlier release would take such a holder of a hash for a string, and give the next another id.
+        if about["colliding_ids"].to_string().contains(prefix) {
+            bar_earlier_releases(&mut about);
+        }
         about["nameless_prefix"] = prefix.into();
+    }
+    let had_erasures = snapshot.client().last_erasure() > Epoch(0);
+    if schema.names().is_some_and(|it| it.lacks_erased || had_erasures) {
+        about["had_erased_strings"] = true.into();
     }
     if schema.relations.iter().any(|it| it.weight.is_some()) {
         about["weight"] = serde_json::json!(schema.relation().weight);

@@ -81,7 +81,8 @@ impl Files {
 pub(crate) struct Archive {
     dir: Arc<PathBuf>,
     files: Arc<Files>,
-    unsaved: imbl::OrdMap<u64, Unsaved>,
+    /// By key and epoch. A checkpoint may still have to save an entry that a later one has replaced.
+    unsaved: imbl::OrdMap<(u64, Epoch), Unsaved>,
     /// How many nodes it holds.
     pub nodes: u64,
 }
@@ -148,7 +149,7 @@ impl Archive {
 
     fn add(&mut self, key: u64, born: Epoch, value: &[u8], added: &mut Added) {
         let checksum = checksum(key, born, value);
-        self.unsaved.insert(key, Unsaved { born, value: value.into(), checksum });
+        self.unsaved.insert((key, born), Unsaved { born, value: value.into(), checksum });
         added.bytes += UNSAVED_BYTES + value.len() as u64;
         added.digest ^= checksum;
     }
@@ -201,7 +202,8 @@ impl Archive {
         keys.sort_unstable();
         keys.dedup();
         for &key in &keys {
-            if let Some(unsaved) = self.unsaved.get(&key) {
+            let last = self.unsaved.get_prev(&(key, Epoch(u64::MAX)));
+            if let Some((_, unsaved)) = last.filter(|it| it.0.0 == key) {
                 found.insert(key, self.checked(key, unsaved)?);
             }
         }
@@ -222,7 +224,7 @@ impl Archive {
     /// Checks all that it has in memory.
     pub fn scrub_memory(&self) -> Result<(), Damage> {
         self.files.all().try_for_each(|file| file.check_index())?;
-        self.unsaved.iter().try_for_each(|(&key, unsaved)| self.checked(key, unsaved).map(drop))
+        self.unsaved.iter().try_for_each(|(&(key, _), unsaved)| self.checked(key, unsaved).map(drop))
     }
 
     fn checked(&self, key: u64, unsaved: &Unsaved) -> Result<Entry<Vec<u8>>, Damage> {

@@ -37,8 +37,18 @@ impl Archive {
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<(), StoreError> {
-        let due = || self.unsaved.iter().filter(|(_, unsaved)| unsaved.born <= set.epoch);
-        let unsaved = due().map(|(&key, unsaved)| self.checked(key, unsaved));
+        let due = || {
+            let mut all = self.unsaved.iter().filter(|it| it.1.born <= set.epoch).peekable();
+            // Only the last entry of a key counts.
+            std::iter::from_fn(move || {
+                let mut last = all.next()?;
+                while let Some(later) = all.next_if(|it| it.0.0 == last.0.0) {
+                    last = later;
+                }
+                Some(last)
+            })
+        };
+        let unsaved = due().map(|(&(key, _), unsaved)| self.checked(key, unsaved));
         let mut inputs: Vec<Entries> = vec![Box::new(unsaved)];
         let mut bytes: u64 = due().map(|(_, it)| 8 + it.value.len() as u64).sum();
         let small = self.due_bytes(manifest) / SMALL_RUN_SHARE;

@@ -5,7 +5,7 @@
 
 use super::Erased;
 use crate::time::ahead::NewEntries;
-use crate::{EdgeData, Epoch, Handle};
+use crate::{EdgeData, Epoch, Handle, Time};
 
 /// The erased ends of one relation's edges.
 #[derive(Clone, Copy)]
@@ -16,6 +16,8 @@ pub(crate) struct Blanks<'a> {
     /// A neighbor that was erased after this epoch keeps its handle. A read of an earlier epoch as of a time asks when
     /// it was created, if the relation has no times. In any other relation this is the greatest epoch.
     pub known_after: Epoch,
+    /// Whether both ends have one type. Otherwise equal handles are different nodes.
+    pub has_self_loops: bool,
 }
 
 impl Blanks<'_> {
@@ -28,29 +30,31 @@ impl Blanks<'_> {
     /// list that can still be read it is an erased node too, and that is how a read knows the entry.
     #[inline(always)]
     pub fn neighbor(&self, own: Handle, neighbor: Handle) -> Option<Handle> {
+        let is_own = |node| self.has_self_loops && node == own;
         let other = if self.owners.has(own) {
-            Handle((own == Handle(0)).into())
+            Handle(is_own(Handle(0)).into())
         } else if self.neighbors.epoch_of(neighbor)? > self.known_after {
             neighbor
         } else {
             let mut erased = self.neighbors.saved.nodes.iter().map(|it| it.0);
-            erased.find(|&it| it != own).unwrap_or(neighbor)
+            erased.find(|&it| !is_own(it)).unwrap_or(neighbor)
         };
-        Some(if neighbor == own { own } else { other })
+        Some(if is_own(neighbor) { own } else { other })
     }
 
     /// Some entries with the erased ones blank, if that changes any. `handle_of` gives the node that had a slot, unless
-    /// it is gone, and then its entries are blank too.
+    /// it is gone, and then its entries are blank too. So are all those up to the time `unread`.
     pub fn apply(
         &self,
         entries: &NewEntries,
+        unread: Option<Time>,
         handle_of: impl Fn(u32) -> Option<Handle>,
     ) -> Option<NewEntries> {
         let mut blanked = None;
         for (at, (&slot, &neighbor)) in entries.lists.iter().zip(&entries.neighbors).enumerate() {
-            if let Some(other) =
-                handle_of(slot).map_or(Some(Handle(0)), |it| self.neighbor(it, neighbor))
-            {
+            let is_read = unread.is_none_or(|it| entries.edges.known()[at] > it);
+            let own = handle_of(slot).filter(|_| is_read);
+            if let Some(other) = own.map_or(Some(Handle(0)), |it| self.neighbor(it, neighbor)) {
                 let NewEntries { neighbors, edges, .. } =
                     blanked.get_or_insert_with(|| entries.clone());
                 neighbors[at] = other;

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::model::{Random, copy};
 
-const TABLE: NameTable = NameTable { digest: 0, width: 4096 };
+const TABLE: NameTable = NameTable { digest: 0, width: 4096, lacks_erased: false };
 
 /// A table of one partition, and each of its strings with its id and its first epoch, in order of row.
 struct Table {

@@ -26,22 +26,30 @@ pub struct Names {
     reserved: HashMap<String, i64>,
     /// The other names that do not get their first candidate, once those are known.
     displaced: OnceLock<HashMap<String, i64>>,
+    /// See [`NameTable::lacks_erased`](shoal_types::names::NameTable::lacks_erased).
+    pub(crate) lacks_erased: bool,
 }
 
 impl Names {
-    /// The names in `first` get their ids before all others, and in their order.
+    /// The names in `first` get their ids before all others, and in their order. One that is no name only keeps its id free.
     pub(super) fn new(
         first: &[String],
         width: Option<u32>,
         nameless_prefix: Option<String>,
+        lacks_erased: bool,
     ) -> Self {
         let (mut taken, mut reserved) = (HashSet::default(), HashMap::default());
         for name in first {
+            let nameless = nameless_prefix.as_ref().and_then(|it| name.strip_prefix(it)?.parse().ok());
+            if let Some(id) = nameless {
+                taken.insert(id);
+                continue;
+            }
             let mut candidates = (0..).map(|attempt| candidate(name, attempt));
             let free = || candidates.find(|&id| taken.insert(id)).expect("candidates never end");
             reserved.entry(name.clone()).or_insert_with(free);
         }
-        Self { width, nameless_prefix, reserved, displaced: OnceLock::new() }
+        Self { width, nameless_prefix, reserved, displaced: OnceLock::new(), lacks_erased }
     }
 
     /// The width of a row in the table of names, if the `longest` in the input has this many bytes.

@@ -223,7 +223,7 @@ impl Holder {
     }
 
     fn is_too_small(&self) -> bool {
-        matches!(self.shortage(), Some(Shortage::Never { .. }))
+        matches!(self.shortage(), Some(Shortage::Never { .. } | Shortage::TooManyRemoved(_)))
     }
 
     /// Whether it has had a shortage of some `kind` for this long.

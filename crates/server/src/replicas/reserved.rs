@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use shoal_catalog::{State, Time, WriteId};
 use shoal_graph::{Cost, Counts, Part};
 use shoal_protocol::Resource;
+use shoal_protocol::version::Level;
 use shoal_types::PartitionId;
 use tokio::time::Instant;
 
@@ -22,6 +23,7 @@ use super::Replicas;
 use crate::budget::headroom::{Need, Promise, Purpose, Shortage};
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{Release, Reserve};
+use crate::shortage::MOST_REMOVED;
 
 /// Counting the items of more bytes of parts than this would hold up the other tasks of the thread.
 const INLINE_BYTES: usize = 1 << 20;
@@ -86,6 +88,7 @@ impl Replicas {
         self.budget.await_pace(need.memory).await;
         let need = Need { disk: need.disk + bytes, memory: need.memory + passing };
         let promise = Arc::new(self.room_to_store(need).await?);
+        self.limit_removals(new).await?;
         for (write, partitions) in by_write {
             // A replica that is being opened or copied will not apply the part soon.
             let served = partitions.into_iter().filter(|&it| self.serving(it).is_some());
@@ -124,6 +127,20 @@ impl Replicas {
         let parts = writes.entry(write).or_default();
         parts.settling = Some(promise).filter(|_| !parts.is_released);
         Ok(())
+    }
+
+    /// Refuses a part whose removals would hold up other writes for long.
+    async fn limit_removals(&self, mut parts: Vec<(PartName, SealedPart)>) -> Result<(), Shortage> {
+        parts.retain(|it| Part::may_remove_many(it.1.bytes()));
+        // An earlier gateway could not read the refusal.
+        if parts.is_empty() || !self.ports.state().layout.has(Level::OWNED_ERASURES) {
+            return Ok(());
+        }
+        let served = parts.into_iter().filter_map(|it| Some((self.serving(it.0.partition)?, it.1)));
+        let served = Vec::from_iter(served);
+        let job = move || served.iter().map(|(it, part)| it.further_removed(part.bytes())).max();
+        let most = self.ports.disk.run(job).await.filter(|&it| it > MOST_REMOVED);
+        most.map_or(Ok(()), |it| Err(Shortage::TooManyRemoved(it)))
     }
 
     async fn room_to_store(&self, need: Need) -> Result<Promise, Shortage> {

@@ -11,7 +11,7 @@ use crate::erased::blanks::Blanks;
 use crate::lists::merge::Merger;
 use crate::lists::stripe::data_bytes;
 use crate::lists::weights;
-use crate::{FileEntry, Handle, Schema, StoreError, Time};
+use crate::{Epoch, FileEntry, Handle, Schema, StoreError, Time};
 
 pub(crate) struct Blanking<'a> {
     /// The segment's shelf, and its place there.
@@ -22,7 +22,8 @@ pub(crate) struct Blanking<'a> {
     /// All entries before this time become blank too, unless they are `pinned`. They may be those of an erased id from
     /// before it was dropped as idle, when it had a handle that nobody remembers.
     pub before: Time,
-    pub pinned: Vec<RangeInclusive<Time>>,
+    /// Each pin with its times. It lacks the entries of its last time that later epochs wrote.
+    pub pinned: Vec<(Epoch, RangeInclusive<Time>)>,
 }
 
 impl Blanking<'_> {
@@ -61,7 +62,7 @@ impl Blanking<'_> {
             for _ in shelf.start(node, at)..shelf.start(node + 1, at) {
                 let old = scan.next()?;
                 let is_unread = old.known_at < self.before
-                    && !self.pinned.iter().any(|it| it.contains(&old.known_at));
+                    && !self.pinned.iter().any(|it| it.0 > old.tied_until && it.1.contains(&old.known_at));
                 let blank = is_unread
                     .then_some(Handle(0))
                     .or_else(|| self.blanks.neighbor(own, old.neighbor));

@@ -153,7 +153,7 @@ impl Replica {
             schema: &own,
             blanks,
             before: if schema.drops_idle() { readable.at_oldest } else { Time::MIN },
-            pinned: pinned.map(|(&pin, &start)| start..=order.timeline().at(pin).clock).collect(),
+            pinned: pinned.map(|(&pin, &start)| (pin, start..=order.timeline().at(pin).clock)).collect(),
         };
         let (nodes, epoch) = (&order.nodes[of_type], order.epoch);
         let Some(new) =
@@ -212,6 +212,10 @@ impl Replica {
         for old in frames(Loaded::read(&self.folder.dir, Some(file))?.bytes()) {
             let mut record: Record = old.and_then(shoal_wire::decode).map_err(|_| nonsense())?;
             let epoch = record.epoch;
+            // No readable epoch has the entries up to this time ahead of its clock. They may be those of an erased id from
+            // before it was dropped as idle, when it had a handle that nobody remembers.
+            let first = layout.kept.first_from(epoch);
+            let unread = Some(order.timeline().at(first).clock).filter(|_| schema.drops_idle());
             for (table, lists) in record.lists.iter_mut() {
                 let (relation, nodes) = (
                     schema.relation_of(table).ok_or_else(nonsense)?,
@@ -219,7 +223,7 @@ impl Replica {
                 );
                 let blanks = blanks(&order.times, (relation, schema), &layout.kept);
                 if let Some(new) =
-                    blanks.apply(&lists.ahead, |slot| nodes.handle_since(slot, epoch))
+                    blanks.apply(&lists.ahead, unread, |slot| nodes.handle_since(slot, epoch))
                 {
                     (lists.ahead, has_changed) = (new.into(), true);
                 }

@@ -25,7 +25,8 @@ pub(super) fn blanks<'a>(
 ) -> Blanks<'a> {
     let of = |table| &*times[schema.type_index(table).expect("the schema has been checked")].erased;
     let known_after = if relation.is_untimed { kept.first_from(Epoch(0)) } else { NEVER };
-    Blanks { owners: of(relation.target), neighbors: of(relation.source), known_after }
+    let has_self_loops = relation.source == relation.target;
+    Blanks { owners: of(relation.target), neighbors: of(relation.source), known_after, has_self_loops }
 }
 
 /// Adds an epoch's erasure to the tables of each type, and blanks what waits there for the clock. So nothing that a
@@ -48,7 +49,7 @@ pub(super) fn apply(record: &Record, nodes: &[Nodes], times: &mut [TimeTables], 
         let blanks = blanks(&before, (relation, schema), &all);
         for (_, ahead) in times[at].ahead.iter_mut().filter(|it| it.0 == relation.table) {
             ahead.rewrite(|epoch, entries| {
-                blanks.apply(entries, |slot| nodes[at].handle_since(slot, epoch))
+                blanks.apply(entries, None, |slot| nodes[at].handle_since(slot, epoch))
             });
         }
         let is_new = |table, id| table == new.table && new.ids.binary_search(&id).is_ok();

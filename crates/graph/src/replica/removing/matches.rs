@@ -15,21 +15,25 @@ use crate::part::{Part, Removal};
 use crate::removed::Removed;
 use crate::removed::sieve::Sieve;
 use crate::state::State;
-use crate::{Cost, Erasure, ReadError, Repeats, Time, View};
+use crate::{Cost, Erasure, ReadError, Repeats, Replica, Time, View};
 
 /// A replica remembers the prices of this many parts, each until it has logged the second number of further items.
 const REMEMBERED: (usize, u64) = (1024, 1 << 15);
 
 /// The prices of recent parts, so that their lists are not gone through again just before they are applied. Each has the
-/// part's hash, and what had been logged.
+/// part's hash, what had been logged, and the result of [`Replica::further_removed`].
 #[derive(Default)]
-pub(in crate::replica) struct Counted(Mutex<VecDeque<(u128, u64, Cost)>>);
+pub(in crate::replica) struct Counted(Mutex<VecDeque<(u128, u64, (Cost, u64))>>);
 
 impl Counted {
     /// What the stored entries cost that an encoded part takes. It blocks if that [may remove many](Part::may_remove_many).
     pub fn cost_of_matches(&self, state: &Arc<State>, bytes: &[u8]) -> Cost {
+        self.count(state, bytes).0
+    }
+
+    fn count(&self, state: &Arc<State>, bytes: &[u8]) -> (Cost, u64) {
         if !Part::may_remove_many(bytes) {
-            return Cost::default();
+            return Default::default();
         }
         let hash = xxh3_128(bytes);
         let is_fresh = |it: &&(_, u64, _)| it.0 == hash && state.logged <= it.1 + REMEMBERED.1;
@@ -37,9 +41,9 @@ impl Counted {
             return cost;
         }
         let cost = match Part::decode(bytes) {
-            Ok(Part { erasure: Some(erasure), .. }) => of_erasure(state, &erasure),
+            Ok(Part { erasure: Some(erasure), .. }) => (of_erasure(state, &erasure), 0),
             Ok(part) => of_removals(state, &part),
-            Err(_) => Cost::default(),
+            Err(_) => Default::default(),
         };
         let mut all = self.0.lock();
         if all.len() == REMEMBERED.0 {
@@ -47,6 +51,14 @@ impl Counted {
         }
         all.push_back((hash, state.logged, cost));
         cost
+    }
+}
+
+impl Replica {
+    /// How many entries the removals of an encoded part take, besides the first of each. It is zero for the removal of a
+    /// single edge's ends, which no writer could split. It blocks if the part [may remove many](Part::may_remove_many).
+    pub fn further_removed(&self, part: &[u8]) -> u64 {
+        self.counted.count(&self.state.load_full(), part).1
     }
 }
 
@@ -72,7 +84,8 @@ fn of_erasure(state: &Arc<State>, erasure: &Erasure) -> Cost {
     Removed::MATCH_COST * entries + Cost::new(0, copies, 0)
 }
 
-fn of_removals(state: &Arc<State>, part: &Part) -> Cost {
+fn of_removals(state: &Arc<State>, part: &Part) -> (Cost, u64) {
+    let (mut all, mut named) = (0, 0);
     let costs = state.lists.iter().enumerate().filter_map(|(at, lists)| {
         let removals = &part.lists.get(lists.table())?.removals;
         let view = &View::for_removing(state.clone(), at);
@@ -85,9 +98,11 @@ fn of_removals(state: &Arc<State>, part: &Part) -> Cost {
             // A list that cannot be read will keep this replica from applying the part at all.
             _ => count(&Scan { view, lists }, removals).unwrap_or(0),
         };
+        (all, named) = (all + matches, named + removals.len());
         Some(Removed::MATCH_COST * matches + Cost::new(0, copies, 0))
     });
-    costs.sum()
+    // A part has such a removal once for each end.
+    (costs.sum(), if named > 2 { all } else { 0 })
 }
 
 /// The stored entries that some removals take, besides the first of each.

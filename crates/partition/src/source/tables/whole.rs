@@ -146,7 +146,8 @@ impl Whole<'_> {
         let prefix = self.tables.iter().find_map(|it| it.description.nameless_prefix.clone());
         // A colliding string keeps its id even if no table has it, but does not become a node.
         let colliding = self.tables.first().map_or(&[][..], |it| &it.description.colliding_ids);
-        let naming = Naming::Imported(Arc::new(Names::new(colliding, width, prefix)));
+        let lacks_erased = self.tables.iter().any(|it| it.description.had_erased_strings);
+        let naming = Naming::Imported(Arc::new(Names::new(colliding, width, prefix, lacks_erased)));
         with_strings.into_iter().for_each(|at| self.tables[at].nodes.naming = naming.clone());
         for &(edges, ends) in &self.relations {
             self.tables[edges].edges.namings = ends.map(|at| self.tables[at].nodes.naming.clone());
