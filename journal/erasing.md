@@ -94,7 +94,7 @@ Tuning would not close that gap. These were reasoned about, and not built:
 
 | case | decision |
 | --- | --- |
-| gRPC repeats a write from before the erasure | As in Python, the string is left out at first, and stored only if the gateway says that the write creates its node. |
+| A write names an erased string | It is left out at first, and stored only once the catalog has found nothing else wrong with a write that creates its node. |
 | An ingest has read a record, and its string is erased before the write | The record creates the node anew, as it would have a moment later. Dropping it would make the graph depend on how far the ingest had read ahead. |
 
 An ingest has only the integer by then. For standard input it keeps the last million strings. Files may be sorted hours ahead, so it reads those again, from its bookmark.
@@ -137,4 +137,3 @@ These were reasoned about and not built.
   Two were played again to their end, and it did not recur. The cause is not known.
 - All entries of one spot go in one step, so an erasure is refused if a server cannot give 360 bytes to each of those at once.
 - While `shoal backup --follow` runs, some erasures take about 30 s in place of 6 s. If it is killed, a purge waits for the minute in which the log is kept for it.
-- If two strings collide in 63 bits and the first is erased, the second is no longer found under its id.

@@ -58,7 +58,7 @@ class Names:
         """
         if not self.exist or (strings := _strings(name, value)) is None:
             return _checks.ids(name, value)
-        ids = _int64s(self._connect(deadline).ids(strings, False, deadline.left()))
+        ids = _int64s(self._connect(deadline).ids(strings, deadline.left()))
         if not lenient and (unknown := [strings[at] for at in np.flatnonzero(ids == NO_ID)]):
             # The strings may be new. Asking for the newest epoch checks that it is not too stale.
             self._client.snapshot(None, None, deadline.left())
@@ -72,16 +72,20 @@ class Names:
             )
         return ids
 
-    def likely_ids(self, name: str, value: Any, deadline: Deadline) -> tuple[Ids, list[bool]]:
-        """Converts nodes that may be missing to ids, and says which are only guessed.
+    def likely_ids(self, name: str, value: Any, deadline: Deadline) -> tuple[Ids, dict[int, str]]:
+        """Converts nodes that may be missing to ids, and gives the guessed strings by their places.
 
         An unknown string has the id that it would get, unless another string takes that first.
         """
         if not self.exist or (strings := _strings(name, value)) is None:
-            ids = _checks.ids(name, value)
-            return ids, [False] * len(ids)
+            return _checks.ids(name, value), {}
         found = self._connect(deadline).likely_ids(strings, deadline.left())
-        return np.array([it for it, _ in found], np.int64), [is_guess for _, is_guess in found]
+        guessed = {at: strings[at] for at, (_, is_guess) in enumerate(found) if is_guess}
+        return np.array([it for it, _ in found], np.int64), guessed
+
+    def ids_to_be(self, strings: list[str], deadline: Deadline) -> Ids:
+        """The id that each string has by now, or else the one that it would get."""
+        return _int64s(self._connect(deadline).ids_to_be(strings, deadline.left()))
 
     def ids_to_write(self, name: str, value: Any, deadline: Deadline) -> Ids:
         """Converts nodes that must exist to ids, for a write."""

@@ -1,5 +1,6 @@
 """The reads that the live graph and a snapshot both offer."""
 
+import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -12,7 +13,7 @@ from ._checks import Ids
 from ._names import Deadline, Names
 from ._scattered import Scattered
 from ._schema import EdgeType, Group, NodeType, Relation, Schema, UnknownGroup
-from .errors import ErasedNode, Error, InvalidArgument, UnknownNode
+from .errors import ErasedNode, Error, InvalidArgument, UnknownNode, warn_of_lag
 from .history import History, unstamp
 from .results import Batch, Rows, TypedBatch, batch_of, marks
 
@@ -40,6 +41,9 @@ class Reader:
     On a graph with types, `dim`, `dtype`, `feature_names`, `edge_dim`, `edge_attr_names`, `window`
     and `horizon` are dicts by node type or by edge type.
     """
+
+    _settings: dict[str, Any]
+    """What the live graph was connected with."""
 
     time_unit: str | None
     """`"s"`, `"ms"`, `"us"` or `"ns"` if the graph's times are timestamps.
@@ -461,19 +465,32 @@ class Reader:
                 return self._despite_erasure(error, named, read, deadline)
             return self._explaining(lambda: read(ids), given, deadline)[0]
 
-        def look_up() -> tuple[list[Ids], list[bool]]:
-            own = [self._names_of[of.name].likely_ids(name, it, deadline) for name, of, it in named]
-            return [ids for ids, _ in own], [it for _, guesses in own for it in guesses]
-
-        ids, are_guesses = look_up()
+        own = [self._names_of[of.name].likely_ids(name, it, deadline) for name, of, it in named]
+        ids, guesses = [it for it, _ in own], [it for _, it in own]
         while True:
-            answer, absent = self._explaining(lambda: read(ids), given, deadline)  # noqa: B023
-            if all(absent and absent[at] for at, is_guess in enumerate(are_guesses) if is_guess):
+            answer, absent = self._explaining(lambda: read(ids), given, deadline)
+            answered, first, are_right = time.monotonic(), 0, []
+            for numbers, guessed in zip(ids, guesses, strict=True):
+                # A node has an id that no string had a moment ago. It may be another string's.
+                if doubtful := [at for at in guessed if not (absent and absent[first + at])]:
+                    found = self._names.ids_to_be([guessed.pop(at) for at in doubtful], deadline)
+                    are_right.append(np.array_equal(numbers[doubtful], found))
+                    numbers[doubtful] = found
+                first += len(numbers)
+            if not are_right or (all(are_right) and self._age(answer, time.monotonic() - answered)):
                 return answer
-            # A node has an id that no string had a moment ago. It may be another string's.
-            guessed, (ids, are_guesses) = ids, look_up()
-            if all(map(np.array_equal, guessed, ids)):
-                return answer
+
+    def _age(self, answer: Any, seconds: float) -> bool:
+        """Adds to the `lag` of an answer that has been held back. Says whether it is still fresh."""
+        fields = answer if isinstance(answer, dict) else vars(answer)
+        before = fields["lag"]
+        fields["lag"] += seconds
+        if self._epoch is not None:
+            return True
+        most: float | None = self._settings["max_lag"]
+        if fields["lag"] > _native.LAG_WARNING_SECONDS >= before:
+            warn_of_lag(fields["lag"])
+        return most is None or bool(fields["lag"] <= most)
 
     def _despite_erasure(
         self,

@@ -28,7 +28,7 @@
 //! | reads and writes of types and of named features | `typed`, `focus`, `features` |
 //! | erasing nodes | `erasing`, `read::erased` |
 //! | string ids | `names` |
-//! | what a server does for gRPC's `Sample` and `Features`, and for strings in `Write` | `messages` |
+//! | what a server does for gRPC's `Sample` and `Features`, and the way of a write with string ids | `messages` |
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
 
@@ -79,6 +79,7 @@ pub use features::FeatureImport;
 pub use feeding::Feeding;
 pub use freshness::Lag;
 pub use loader::{Loader, Recipe, TypedRecipe};
+pub use messages::{Carrier, write_with_strings};
 pub use names::{Found, Names};
 pub use options::{Call, Options};
 pub use process::prepare_for_forks;

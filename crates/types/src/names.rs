@@ -22,7 +22,8 @@ pub struct NameTable {
     /// The most bytes that a name may have. It is a multiple of four.
     pub width: u32,
     /// Whether it was imported from a graph that had erased names. It does not know which, and their ids are free.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    // An import's workers may be of another release, and have it from the schema.
+    #[serde(skip)]
     pub lacks_erased: bool,
 }
 shoal_wire::message! { NameTable { 1: digest, 2: width, 460: lacks_erased } }

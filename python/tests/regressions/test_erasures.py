@@ -236,3 +236,72 @@ def test_an_export_fails_if_an_erasure_ends_after_its_last_read(servers):
             export.send_signal(signal.SIGCONT)
         said = export.communicate()[1]
     assert not is_early or (export.returncode != 0 and "erased during the export" in said)
+
+
+def test_a_removal_that_would_hold_up_other_writes_is_refused_unless_it_cannot_be_split(servers):
+    each = np.arange(400_000)
+    graph = imported(servers(1).up(), None, {"src": each % 2 + 1, "dst": each * 0}, partitions=1)
+    with pytest.raises(shoal.InvalidArgument, match="may go at once: split the write"):
+        graph.write(remove={"src": [1, 2], "dst": [0, 0]})
+    graph.write(remove={"src": [1], "dst": [0]})
+    assert graph.degree([0, 1, 2]).tolist() == [200_000, 0, 200_000]
+
+
+@pytest.mark.parametrize("how", ["imported", "written", "with times"])
+def test_no_list_says_which_erased_node_had_which_link(servers, how):
+    def lists_after_erasing(devices):
+        cluster, pays = servers(1).up(), {"src": [*range(6)] * 4, "dst": [1] * 24, "t": [0] * 24}
+        links, others = {"src": [8, 9], "dst": devices}, {"src": [3, 3], "dst": [1, 2]}
+        uses = others if how == "written" else {it: links[it] + others[it] for it in links}
+        accounts = [*range(6)] + [8, 9] * (how != "written")
+        if how == "with times":
+            # These accounts have the same handles as the devices.
+            pays, accounts = {"src": [8, 9] * 4, "dst": [1] * 8, "t": [0] * 8}, [8, 9, 3]
+            uses |= {"t": [1, 1, 2, 2]}
+        nodes = {"account": {"id": accounts}, "device": {"id": [1, 2]}}
+        options = {"time": "t", "partitions": 1, "partitioner": "hash"}
+        graph = imported(cluster, nodes, {PAYS: pays, USES: uses}, **options)
+        if how == "written":
+            graph.write(edges={USES: links | {"known_at": [5, 5]}}, create_missing=True)
+        pin = graph.snapshot().pin("before")
+        graph.erase(("account", [8, 9]), timeout=PATIENCE)
+        replay = pin.sample(("device", [1]), {USES: [-1]}, input_time=9, allow_erased=True)
+        assert (replay["account"].n_id.tolist(), replay.erased) == ([3], 1)
+        files = cluster.data(0).glob("graphs/*/replicas/*/[0-9]*/neighbors.*")
+        return sorted(it.read_bytes() for it in files)
+
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(lists_after_erasing, [[1, 2], [2, 1]])
+    assert first == second != []
+
+
+def test_an_idle_nodes_edge_goes_although_a_pin_has_its_time(servers):
+    cluster, many, mark = servers(1, "--retention", "1s").up(), 9000, b"amount-to-forget"
+    ones, own = np.ones((many, 64), np.float32), np.ones((1, 64), np.float32)
+    own[0, :4] = np.frombuffer(mark, np.float32)
+    edges = {"src": [1] * many, "dst": [2] * many, "t": np.arange(many) % 10 + 1, "a": ones}
+    options = {"edge_attr": "a", "window": 100, "drop_idle": True, "partitions": 1}
+    graph = imported(cluster, None, edges, time="t", **options)
+
+    def pay(day, count):
+        graph.write(src=[1] * count, dst=[2] * count, time=[day] * count, edge_attr=ones[:count])
+
+    def holders(kind):
+        files = cluster.data(0).glob(f"graphs/*/replicas/*/[0-9]*/{kind}*")
+        with suppress(FileNotFoundError):
+            return [it for it in files if mark in it.read_bytes()]
+
+    graph.snapshot().pin("run")
+    graph.write(src=[7], dst=[2], time=[10], edge_attr=own, create_missing=True)
+    pay(30, many)
+    eventually(lambda: holders("segment"))
+    for day in range(60, 300, 30):
+        pay(day, many)
+    # Other erasures make the server save its nodes, and so forget the idle one.
+    for day in 301, 302:
+        time.sleep(2)
+        pay(day, 1)
+        graph.erase([day], timeout=PATIENCE)
+    graph.erase([7], timeout=PATIENCE)
+    eventually(lambda: holders("") == [])
+    assert graph.snapshot("run").degree([2]).tolist() == [many]

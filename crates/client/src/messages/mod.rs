@@ -2,3 +2,6 @@
 
 mod reads;
 mod strings;
+mod writes;
+
+pub use self::writes::{Carrier, write_with_strings};

@@ -1,6 +1,6 @@
 //! Answers `Sample` and `Features`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -16,6 +16,23 @@ use crate::options::Deadline;
 use crate::{At, Buffer, Call, Client, Lag, Source, Subgraphs, TimeRules, TypedSample};
 
 type Seeds = Vec<(TableId, Vec<i64>)>;
+
+/// The reply to either call.
+trait Reply {
+    fn lag(&mut self) -> &mut f64;
+}
+
+impl Reply for SampleReply {
+    fn lag(&mut self) -> &mut f64 {
+        &mut self.lag
+    }
+}
+
+impl Reply for FeaturesReply {
+    fn lag(&mut self) -> &mut f64 {
+        &mut self.lag
+    }
+}
 
 /// What both calls make of their arguments.
 struct Asked<'a> {
@@ -189,7 +206,7 @@ impl Client {
     }
 
     /// Looks up what a request names, and has `read` answer it and say which seeds are missing.
-    fn answer<T>(
+    fn answer<T: Reply>(
         &self,
         request: &SampleRequest,
         call: &Call,
@@ -230,16 +247,19 @@ impl Client {
             if choose() != chosen {
                 continue;
             }
-            let (answer, missing) =
+            let (mut answer, missing) =
                 outcome.map_err(|it| self.with_strings(it, &lists, deadline))?;
-            let has_node = |at: &usize| missing.get(*at) != Some(&true);
-            if !guesses.iter().any(has_node) {
+            let (answered, has_node) = (Instant::now(), |at: &mut usize| missing.get(*at) != Some(&true));
+            let doubtful = Vec::from_iter(guesses.extract_if(.., has_node));
+            if doubtful.is_empty() {
                 return Ok(answer);
             }
-            let guessed = std::mem::take(&mut seeds);
-            (seeds, guesses) = self.seeds_of(&lists, true, deadline)?;
-            if seeds == guessed {
-                return Ok(answer);
+            // The answer grows older meanwhile. If it is then too old, or was of other nodes, the seeds are read again.
+            if self.confirm_seeds(&lists, (&mut seeds, &doubtful), deadline)? {
+                *answer.lag() += answered.elapsed().as_secs_f64();
+                if epoch.is_some() || request.max_lag.is_none_or(|most| *answer.lag() <= most) {
+                    return Ok(answer);
+                }
             }
         }
     }

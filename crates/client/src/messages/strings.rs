@@ -1,14 +1,14 @@
-//! Turns the string ids in a request into integers.
+//! Turns the string ids in a read into integers.
 
 use itertools::Itertools;
 use shoal_protocol::Error;
 use shoal_protocol::Error::InvalidArgument;
-use shoal_protocol::proto::{NodeIds, WriteRequest};
+use shoal_protocol::proto::NodeIds;
 use shoal_types::names::candidate;
 use shoal_types::{NodeType, Schema, TableId};
 
 use crate::options::Deadline;
-use crate::{Call, Client, Found, Names};
+use crate::{Client, Found, Names};
 
 /// An error shows this many of the strings that are unknown.
 const SHOWN: usize = 5;
@@ -29,17 +29,17 @@ impl Client {
         let names = Vec::from_iter(lists.iter().flat_map(|it| &it.names).map(String::as_str));
         let found = match names.is_empty() {
             true => Vec::new(),
-            false => self.table_of_names(deadline)?.likely_ids(&names, &deadline.rest())?,
+            false => self.table_of_names(deadline)?.guess(&names, &deadline.rest())?,
         };
         let (mut found, mut seeds, mut guesses, mut count) =
             (&found[..], Vec::new(), Vec::new(), 0);
         for (list, of) in lists.iter().zip(types) {
             let own = found.split_off(..list.names.len()).unwrap_or_default();
-            let ids = match own.iter().any(|it| it.1) && !may_be_missing {
+            let ids = match own.iter().any(Found::is_free) && !may_be_missing {
                 true => self.known_ids(of, &list.names, deadline)?,
                 false => {
-                    guesses.extend((count..).zip(own).filter(|it| it.1.1).map(|it| it.0));
-                    own.iter().map(|it| it.0).chain(list.ids.iter().copied()).collect()
+                    guesses.extend((count..).zip(own).filter(|it| it.1.is_free()).map(|it| it.0));
+                    own.iter().map(Found::id).chain(list.ids.iter().copied()).collect()
                 }
             };
             count += ids.len();
@@ -48,78 +48,23 @@ impl Client {
         Ok((seeds, guesses))
     }
 
-    /// Puts integers in place of a write's strings. Those of the nodes that it may create are given ids for good,
-    /// unless they have been erased. It returns those, since the write may be a repeat that creates nothing.
-    pub fn number_strings(
+    /// Looks up again those strings at some `places` among all the seeds whose ids were guessed, and turned out to have nodes. Each
+    /// may be another string's. It corrects the seeds, and returns whether they were right.
+    pub(super) fn confirm_seeds(
         &self,
-        write: &mut WriteRequest,
-        call: &Call,
-    ) -> Result<Vec<String>, Error> {
-        let (deadline, creates) = (self.deadline(call), write.create_missing);
-        let schema = &self.schema_that(|it| write.has_types_of(it), deadline)?;
-        // Each list's type, integers and strings, and whether it may create nodes.
-        let mut lists = vec![
-            ("", &mut write.ids, &mut write.names, true),
-            ("", &mut write.src, &mut write.src_names, creates),
-            ("", &mut write.dst, &mut write.dst_names, creates),
-        ];
-        lists.extend(
-            write.nodes.iter_mut().map(|it| (&*it.r#type, &mut it.ids, &mut it.names, true)),
-        );
-        for it in &mut write.edges {
-            lists.push((&it.src_type, &mut it.src, &mut it.src_names, creates));
-            lists.push((&it.dst_type, &mut it.dst, &mut it.dst_names, creates));
-        }
-        lists.retain(|it| !it.1.is_empty() || !it.2.is_empty());
-        let types: Vec<_> =
-            lists.iter().map(|it| type_of(schema, it.0, it.1, it.2)).try_collect()?;
-        let table = self.table_of_names(deadline)?;
-
-        let creating = || lists.iter().zip(&types).filter(|(it, of)| it.3 && of.names.is_some());
-        let numbered = Vec::from_iter(creating().flat_map(|(it, _)| it.1.iter().copied()));
-        if !write.ids_have_names && !numbered.is_empty() {
-            table.catch_up(&deadline.rest())?;
-            let names = table.names_if_any(&numbered, &deadline.rest())?;
-            if let Some((id, _)) = numbered.iter().zip(names).find(|it| it.1.is_none()) {
-                return Err(InvalidArgument(format!(
-                    "no string has the id {id}. This graph has string ids, so give a new node's id as a string"
-                )));
-            }
-        }
-        let new = Vec::from_iter(creating().flat_map(|(it, _)| it.2.iter().map(String::as_str)));
-        let found = table.register_unless_erased(&new, &deadline.rest())?;
-        let erased = new.iter().zip(&found).filter(|it| matches!(it.1, Found::Free(_)));
-        let erased = Vec::from_iter(erased.map(|it| (*it.0).to_owned()));
-        let mut registered = found.into_iter().map(|(Found::Id(id) | Found::Free(id))| id);
-        for ((_, ids, names, may_create), of) in lists.into_iter().zip(types) {
-            match may_create {
-                _ if names.is_empty() => {}
-                true => ids.extend(registered.by_ref().take(names.len())),
-                false => *ids = self.known_ids(of, names, deadline)?,
-            }
-            *names = Vec::new();
-        }
-        for it in &mut write.remove {
-            let ends = [
-                (&it.src_type, &mut it.src, &mut it.src_names),
-                (&it.dst_type, &mut it.dst, &mut it.dst_names),
-            ];
-            for (of, ids, names) in ends.into_iter().filter(|it| !it.2.is_empty()) {
-                type_of(schema, of, ids, names)?;
-                let strings = Vec::from_iter(names.iter().map(String::as_str));
-                *ids = table.ids_to_be(&strings, &deadline.rest())?;
-                *names = Vec::new();
-            }
-        }
-        write.ids_have_names = true;
-        Ok(erased)
-    }
-
-    /// Stores erased strings again, for a write that was refused because it creates their nodes.
-    pub fn revive_strings(&self, erased: &[String], call: &Call) -> Result<(), Error> {
-        let (deadline, names) =
-            (self.deadline(call), Vec::from_iter(erased.iter().map(String::as_str)));
-        self.table_of_names(deadline)?.register(&names, &deadline.rest()).map(drop)
+        lists: &[&NodeIds],
+        (seeds, places): (&mut [(TableId, Vec<i64>)], &[usize]),
+        deadline: Deadline,
+    ) -> Result<bool, Error> {
+        let all = lists.iter().zip(seeds).flat_map(|(list, (_, ids))| {
+            ids.iter_mut().enumerate().map(|(at, id)| (list.names.get(at), id))
+        });
+        let doubtful = all.enumerate().filter(|it| places.binary_search(&it.0).is_ok());
+        let (names, guessed): (Vec<_>, Vec<_>) =
+            doubtful.filter_map(|(_, (name, id))| Some((name?.as_str(), id))).unzip();
+        let ids = self.table_of_names(deadline)?.ids_to_be(&names, &deadline.rest())?;
+        let wrong = guessed.into_iter().zip(ids).map(|(old, id)| std::mem::replace(old, id) != id);
+        Ok(wrong.filter(|&it| it).count() == 0)
     }
 
     /// Makes an error name nodes by their strings, if the caller did.
@@ -155,7 +100,7 @@ impl Client {
         }
     }
 
-    fn table_of_names(&self, deadline: Deadline) -> Result<&Names, Error> {
+    pub(super) fn table_of_names(&self, deadline: Deadline) -> Result<&Names, Error> {
         if let Some(names) = self.names.get() {
             return Ok(names);
         }
@@ -170,7 +115,7 @@ impl Client {
 }
 
 /// The type of a list of nodes, if they are given as it allows.
-fn type_of<'a>(
+pub(super) fn type_of<'a>(
     schema: &'a Schema,
     name: &str,
     ids: &[i64],

@@ -4,7 +4,10 @@
 //! which counts and searches depend. Its id and attributes are zeros, and its neighbor says nothing about the edge.
 
 use super::Erased;
+use crate::removed::holes::NEVER;
 use crate::time::ahead::NewEntries;
+use crate::time::dates::Entry;
+use crate::time::waitlist;
 use crate::{EdgeData, Epoch, Handle, Time};
 
 /// The erased ends of one relation's edges.
@@ -13,8 +16,8 @@ pub(crate) struct Blanks<'a> {
     /// Among the nodes that have the lists, and among their neighbors.
     pub owners: &'a Erased,
     pub neighbors: &'a Erased,
-    /// A neighbor that was erased after this epoch keeps its handle. A read of an earlier epoch as of a time asks when
-    /// it was created, if the relation has no times. In any other relation this is the greatest epoch.
+    /// A neighbor that was erased after this epoch keeps its handle, unless it is ageless. A read of an earlier epoch as of a time
+    /// asks when it was created, if the relation has no times. In any other relation this is the greatest epoch.
     pub known_after: Epoch,
     /// Whether both ends have one type. Otherwise equal handles are different nodes.
     pub has_self_loops: bool,
@@ -26,13 +29,34 @@ impl Blanks<'_> {
         self.owners.last.max(self.neighbors.last)
     }
 
+    /// Whether every replica blanks by the rules of format level 3, and so saves the same files by them.
+    pub fn is_lean(&self) -> bool {
+        self.owners.saved.is_lean || self.neighbors.saved.is_lean
+    }
+
+    /// The waiting dates of a relation without times, without the neighbors of erased entries, if that changes any.
+    pub fn apply_to_dates(
+        &self,
+        dates: &waitlist::Changes,
+        handle_of: impl Fn(u32) -> Option<Handle>,
+    ) -> Option<waitlist::Changes> {
+        let is_erased = |slot, neighbor| {
+            self.is_lean()
+                && (handle_of(slot).is_none_or(|it| self.owners.has(it)) || self.neighbors.has(neighbor))
+        };
+        Entry::blanked(dates, is_erased)
+    }
+
     /// The neighbor that an entry in the list of `own` gets, if the entry is to be blank. It takes no more bytes. In a
     /// list that can still be read it is an erased node too, and that is how a read knows the entry.
     #[inline(always)]
     pub fn neighbor(&self, own: Handle, neighbor: Handle) -> Option<Handle> {
-        let is_own = |node| self.has_self_loops && node == own;
+        let is_own = |node| node == own && (self.has_self_loops || !self.is_lean());
         let other = if self.owners.has(own) {
             Handle(is_own(Handle(0)).into())
+        } else if self.known_after < NEVER && self.neighbors.is_ageless(neighbor) {
+            let mut ageless = self.neighbors.saved.ageless.iter().copied();
+            ageless.find(|&it| !is_own(it)).unwrap_or(neighbor)
         } else if self.neighbors.epoch_of(neighbor)? > self.known_after {
             neighbor
         } else {

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use foldhash::quality::FixedState;
 
 use crate::removed::sieve::Sieve;
-use crate::{Epoch, Handle, NodeId, TableId};
+use crate::{Epoch, Erasure, Handle, NodeId, TableId};
 
 /// What one epoch has erased, as the replica's log keeps it.
 #[derive(Hash)]
@@ -21,8 +21,18 @@ pub(crate) struct Changes {
     pub table: TableId,
     pub nodes: Vec<Handle>,
     pub ids: Vec<NodeId>,
+    /// These two are as in the [`Erasure`].
+    is_lean: bool,
+    ageless: Vec<Handle>,
 }
-shoal_wire::message! { Changes { 1: table, 2: nodes, 3: ids } }
+shoal_wire::message! { Changes { 1: table, 2: nodes, 3: ids, 1460: is_lean, 1461: ageless } }
+
+impl From<&Erasure> for Changes {
+    fn from(step: &Erasure) -> Self {
+        let (nodes, ids, ageless) = (step.nodes.clone(), step.ids.clone(), step.ageless.clone());
+        Self { table: step.table, nodes, ids, is_lean: step.is_lean, ageless }
+    }
+}
 
 /// What the file of a type's erased nodes holds.
 #[derive(Clone, Default, Hash)]
@@ -33,8 +43,12 @@ pub(crate) struct Saved {
     ids: Vec<(NodeId, Epoch)>,
     /// Those of `nodes` that are in this partition.
     own: Vec<Handle>,
+    /// Whether any erasure was [lean](Erasure::is_lean). All replicas then have the rules for blanks of that release.
+    is_lean: bool,
+    /// Those of `nodes` that are [ageless](crate::View::ageless), in order.
+    ageless: Vec<Handle>,
 }
-shoal_wire::message! { Saved { 1: nodes, 2: ids, 3: own } }
+shoal_wire::message! { Saved { 1: nodes, 2: ids, 3: own, 1460: is_lean, 1461: ageless } }
 
 pub(crate) struct Erased {
     pub saved: Saved,
@@ -54,6 +68,7 @@ impl Erased {
     pub fn new(mut saved: Saved) -> Self {
         saved.nodes.sort();
         saved.ids.sort();
+        saved.ageless.sort();
         let epochs = saved.ids.iter().map(|it| it.1).chain(saved.nodes.iter().map(|it| it.1));
         let last = epochs.max().unwrap_or_default();
         let sieve = Sieve::new(saved.nodes.len(), saved.nodes.iter().map(|it| it.0));
@@ -67,6 +82,8 @@ impl Erased {
         all.nodes.extend(new.nodes.iter().map(|&it| (it, epoch)));
         all.ids.extend(new.ids.iter().map(|&it| (it, epoch)));
         all.own.extend(new.nodes.iter().filter(|&&it| is_own(it)));
+        all.ageless.extend(&new.ageless);
+        all.is_lean |= new.is_lean;
         let all = Self::new(all);
         Self { checksum: all.checksum ^ self.checksum ^ self.digest(), ..all }
     }
@@ -86,6 +103,12 @@ impl Erased {
     #[inline(always)]
     pub fn has(&self, node: Handle) -> bool {
         self.epoch_of(node).is_some()
+    }
+
+    /// Whether a node has been erased, and no read needs to know when it was created.
+    #[inline]
+    pub fn is_ageless(&self, node: Handle) -> bool {
+        self.has(node) && self.saved.ageless.binary_search(&node).is_ok()
     }
 
     /// Whether a node had been erased by an epoch.
@@ -127,7 +150,7 @@ impl Erased {
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
-        let Saved { nodes, ids, own } = &self.saved;
-        (32 * nodes.len() + 16 * ids.len() + 8 * own.len()) as u64
+        let Saved { nodes, ids, own, ageless, .. } = &self.saved;
+        (32 * nodes.len() + 16 * ids.len() + 8 * (own.len() + ageless.len())) as u64
     }
 }

@@ -29,9 +29,11 @@ pub struct Erasure {
     pub entries: u64,
     /// Whether the nodes' own lists get no holes, and a relation that merges its repeats no marks. It is set from format level 3 on.
     pub is_lean: bool,
+    /// In a lean last step, those of the nodes that are [ageless](crate::View::ageless). Ascending.
+    pub ageless: Vec<Handle>,
 }
 shoal_wire::message! {
-    Erasure { 1: table, 2: nodes, 3: spots, 4: is_last, 5: ids, 6: traced, 7: entries, 1460: is_lean }
+    Erasure { 1: table, 2: nodes, 3: spots, 4: is_last, 5: ids, 6: traced, 7: entries, 1460: is_lean, 1461: ageless }
 }
 
 impl Erasure {

@@ -209,6 +209,24 @@ impl Entry {
         Item { slot, time, given: None, role: Role::Plain, bytes }
     }
 
+    /// The same items, without the neighbors of the entries that `are_erased`, if that changes any. Each gets a number that
+    /// no node and no other entry of its list has, so that it is taken for no repeat.
+    pub fn blanked(
+        old: &waitlist::Changes,
+        are_erased: impl Fn(u32, Handle) -> bool,
+    ) -> Option<waitlist::Changes> {
+        let blank = |item: &Item| {
+            let Self { slot, neighbor, time, position } = Self::of(item);
+            let (position, other) = (position?, Handle(u64::MAX - position?));
+            (neighbor != other && are_erased(slot, neighbor)).then(|| Self::item(slot, time, other, position))
+        };
+        let mut new = old.items.iter().any(|it| blank(it).is_some()).then(|| old.clone())?;
+        for item in &mut new.items {
+            blank(item).inspect(|it| item.bytes = it.bytes.clone());
+        }
+        Some(new)
+    }
+
     fn of(item: &Item) -> Self {
         let [neighbor, position] = <[u64; 2]>::read_from_bytes(&item.bytes).expect("it fits");
         let (neighbor, position) = (Handle(neighbor), Some(position));

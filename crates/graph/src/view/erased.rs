@@ -3,7 +3,8 @@
 //! A view heeds every erasure that its replica has applied, whichever epoch it is of.
 
 use super::View;
-use crate::{Damage, EdgeData, Epoch, Handle, NodeId, ReadError};
+use super::tracing::mirror_of;
+use crate::{Damage, EdgeData, Epoch, Handle, NodeId, ReadError, TableId, Time};
 
 impl View {
     /// The last epoch that its replica had applied.
@@ -21,6 +22,57 @@ impl View {
             lives.extend(all.filter(|&it| !erased.has(it)).map(|it| (id, it)));
         }
         Ok(())
+    }
+
+    /// Those of some nodes of a type that are in this partition and *ageless*: none of their edges in a relation without times
+    /// was known before they were created. So a read that draws such an edge need not ask when that was, and once the node is
+    /// erased its entries need not say which node it was. `are_dated` says that every written edge has a date.
+    pub fn ageless(
+        &self,
+        (table, nodes): (TableId, &[Handle]),
+        are_dated: bool,
+    ) -> Result<Vec<Handle>, ReadError> {
+        let (state, mut ageless) = (&self.state, Vec::new());
+        let Some(of_type) = state.schema.type_index(table) else { return Ok(ageless) };
+        let when = state.nodes[of_type].when(state.applied, &state.schema);
+        let own = Self { when, of_type, ..Self::for_erasing(state.clone()) };
+        let relations = state.schema.relations.iter().filter(|it| it.is_untimed && it.source == table);
+        // The nodes' own lists have the same edges, unless the relation is directed and has no reverse.
+        let mirrors = Vec::from_iter(relations.map(|it| state.lists_index(mirror_of(it, &state.schema)?)));
+        for (node, slot) in nodes.iter().filter_map(|&it| Some((it, own.living_slot(it)?))) {
+            let (created, mut earlier) = (own.created_at(slot), 0);
+            for mirror in mirrors.iter().filter(|_| created > Time::MIN) {
+                earlier += match *mirror {
+                    Some(at) => {
+                        let view = Self::for_removing(state.clone(), at);
+                        view.count_known(&state.lists[at], &[(slot, Time::MIN..created)])?[0]
+                    }
+                    None => u64::from(!(are_dated && own.nodes().written_row(node).is_some())),
+                };
+            }
+            ageless.extend((earlier == 0).then_some(node));
+        }
+        Ok(ageless)
+    }
+
+    /// As [`View::created`], if any of the nodes is erased and ageless. Such a node stands for all others of that kind.
+    pub(super) fn created_unless_ageless(
+        &self,
+        nodes: &[Handle],
+        times: &mut Vec<Time>,
+    ) -> Option<Result<(), ReadError>> {
+        let is_ageless = |&node: &Handle| self.times().erased.is_ageless(node);
+        (!self.times().erased.own().is_empty() && nodes.iter().any(is_ageless)).then(|| {
+            let mut first = 0;
+            for run in nodes.chunk_by(|a, b| is_ageless(a) == is_ageless(b)) {
+                match is_ageless(&run[0]) {
+                    true => times.extend(run.iter().map(|_| Time::MIN)),
+                    false => self.created(run, times).map_err(|it| it.after(first))?,
+                }
+                first += run.len();
+            }
+            Ok(())
+        })
     }
 
     /// The first epoch after this one that erased an id of the view's type.

@@ -271,6 +271,9 @@ impl View {
     /// Appends the time at which each node was created, or `Time::MIN` if it has always been there. For a node
     /// that was created before the horizon, it may be any time up to the horizon.
     pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
+        if let Some(outcome) = self.created_unless_ageless(nodes, times) {
+            return outcome;
+        }
         self.with_any_slots(nodes, |slots| {
             for slots in slots.chunks(spans::BLOCK) {
                 let created = self.creations(slots);

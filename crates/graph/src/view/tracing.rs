@@ -8,7 +8,7 @@ use std::sync::Arc;
 use super::View;
 use crate::removed::sieve::Sieve;
 use crate::state::{ListsState, State};
-use crate::{EdgeData, Handle, ReadError, Spot, TableId, Time};
+use crate::{EdgeData, Handle, ReadError, Relation, Schema, Spot, TableId, Time};
 
 /// One call ends once it has about this many spots, or has looked at the second number of entries and lists.
 const ENOUGH: (usize, usize) = (1 << 15, 1 << 22);
@@ -34,6 +34,12 @@ shoal_wire::message! { Trail { 1: relation, 2: list, 3: entry, 4: ties } }
 impl Trail {
     /// Where a trace begins.
     pub const START: Self = Self { relation: 0, list: 0, entry: None, ties: Some(0) };
+}
+
+/// The relation that lists a relation's edges at their other ends.
+pub(super) fn mirror_of(relation: &Relation, schema: &Schema) -> Option<TableId> {
+    let reverse = schema.reverse_of(relation.table).map(|it| it.table);
+    relation.reverse_of.or(reverse).or((!relation.directed).then_some(relation.table))
 }
 
 /// One call's search in one relation.
@@ -90,10 +96,7 @@ impl View {
             |of, node| of == table && sieve.passes(node) && nodes.binary_search(&node).is_ok();
         while let Some(lists) = self.state.lists.get(trail.relation as usize) {
             let (relation, is_timed) = (lists.schema.relation(), lists.schema.timed.is_some());
-            let reverse = self.state.schema.reverse_of(relation.table).map(|it| it.table);
-            let mirror =
-                relation.reverse_of.or(reverse).or((!relation.directed).then_some(relation.table));
-            let mirror = mirror.filter(|_| !is_alone);
+            let mirror = mirror_of(relation, &self.state.schema).filter(|_| !is_alone);
             let each = &mut |own, neighbor, time| {
                 let (is_own, before) = (is_traced(relation.target, own), spots.len());
                 let is_here = if is_own { is_timed } else { is_traced(relation.source, neighbor) };

@@ -208,3 +208,26 @@ fn damage_to_the_archive_is_never_taken_for_a_missing_string() {
         fs::write(&path, sound).unwrap();
     }
 }
+
+#[test]
+fn a_checkpoint_that_is_taken_late_has_the_entry_of_its_own_epoch() {
+    let manifests = [false, true].map(|is_late| {
+        let mut table = Table::new(NameTable { width: 64, ..TABLE }, 64 << 10, 0);
+        table.replica.archive_names();
+        table.write(3);
+        let (replica, (name, id, horizon)) = (&table.replica, table.names[0].clone());
+        let (pins, work) = (Vec::new(), None);
+        replica.order(shoal_graph::Order { number: 1, horizon, pins, work, saves_former: true });
+        while !is_late && replica.take_step(&mut |_| ()).unwrap() {}
+        // The id gets another node, as it does after an erasure.
+        let mut part = Part::default();
+        part.nodes[TableId::NODES].created.push(id);
+        part.nodes[TableId::NODES].named.push((id, Handle(3)));
+        part.rows[TableId::ROWS].nodes.push(Handle(3));
+        part.rows[TableId::ROWS].rows.extend(row_of(&name, replica.schema().names().unwrap()));
+        replica.apply(horizon.next(), [&part]).unwrap();
+        while replica.take_step(&mut |_| ()).unwrap() {}
+        table.files("new-strings")
+    });
+    assert!(manifests[0].len() == 1 && manifests[0] == manifests[1], "{manifests:?}");
+}

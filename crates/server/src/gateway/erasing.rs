@@ -28,7 +28,7 @@ use super::split::Split;
 use super::superseded::WrittenRows;
 use super::{Call, Gateway, Job, RETRY, no_majority, out_of_touch};
 use crate::parts::SealedPart;
-use crate::peers::messages::{ErasedSince, Lives, Question};
+use crate::peers::messages::{Ageless, ErasedSince, Lives, Question};
 
 /// This many partitions are asked at a time.
 pub(super) const TOGETHER: usize = 8;
@@ -230,6 +230,7 @@ impl Gateway {
             return Ok(Some((self.ports().state().layout.erased().max(Epoch::IMPORT), 0)));
         }
         let step = first_step(table, &lives, state);
+        let ageless = self.ageless(&schema, &step, deadline).await?;
         let hiding = self.hide_edges((order, has_hidden), (&schema, &mut erased), &step, deadline);
         let Some(mut plan) = hiding.await? else { return Ok(None) };
 
@@ -255,7 +256,7 @@ impl Gateway {
             let found = answer.ok().map(|it| (it.handle, it.active));
             Unsettled { table, id, unborn: None, found, is_refreshed: false }
         });
-        let step = Erasure { is_last: true, ids: ids.to_vec(), ..step };
+        let step = Erasure { is_last: true, ids: ids.to_vec(), ageless, ..step };
         let split = split(&step, plan.step_for_all(), &plan, last);
         let split = Split { pieces: vec![Arc::new(unsettled.collect())], looked, ..split };
         match self
@@ -267,6 +268,19 @@ impl Gateway {
             }
             None => Ok(None),
         }
+    }
+
+    /// See [`Erasure::ageless`]. No later write changes that, since it can only create a node sooner.
+    async fn ageless(&self, schema: &Schema, step: &Erasure, deadline: Instant) -> Result<Vec<Handle>, Error> {
+        let (table, at_least, mut by_partition) = (step.table, step.traced, BTreeMap::<_, Vec<_>>::new());
+        // A relation without times may be added later, but cannot have these nodes' edges.
+        let matters = step.is_lean && schema.relations.iter().any(|it| it.is_untimed && it.source == table);
+        for &node in step.nodes.iter().filter(|_| matters) {
+            by_partition.entry(schema.owners().of(node)).or_default().push(node);
+        }
+        let ask = |(partition, nodes)| self.ask_any(schema, partition, Ageless { partition, table, nodes, at_least }, deadline);
+        let answers: Vec<_> = stream::iter(by_partition).map(ask).buffer_unordered(4 * TOGETHER).try_collect().await?;
+        Ok(Vec::from_iter(BTreeSet::from_iter(answers.into_iter().flatten())))
     }
 
     /// Takes all the steps before the last, and returns what is left for that. It gives `None` as [`Gateway::try_to_erase`] does.
@@ -479,6 +493,7 @@ fn first_step(table: TableId, lives: &BTreeSet<(NodeId, Handle)>, state: &State)
         ids: Vec::new(),
         traced: state.newest(),
         entries: 0,
+        ageless: Vec::new(),
         is_lean: state.layout.has(Level::OWNED_ERASURES),
     }
 }

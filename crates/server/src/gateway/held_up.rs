@@ -79,7 +79,7 @@ impl Gateway {
     }
 
     /// Does so again and again, for as long as a write is under way.
-    pub(super) async fn keep_waiting(
+    pub(crate) async fn keep_waiting(
         &self,
         bookmark: Option<String>,
         deadline: Instant,

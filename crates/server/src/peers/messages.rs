@@ -74,6 +74,7 @@ questions! {
     281: Trace on Repairs gives Option<(Vec<Spot>, Option<Trail>)>;
     460: TraceLater on Repairs gives Option<Later>;
     461: ErasedSince on Repairs gives Option<Vec<(NodeId, Epoch)>>;
+    462: Ageless on Repairs gives Option<Vec<Handle>>;
     350: IsTroubled on Repairs gives bool;
     410: StandIn on Repairs gives Option<Vec<PastRead>>;
 }
@@ -257,6 +258,16 @@ pub(crate) struct Later {
     pub through: Option<Epoch>,
 }
 shoal_wire::message! { Later { 1: spots, 2: through } }
+
+/// Asks in the same way which of a partition's nodes are [ageless](shoal_graph::View::ageless).
+#[derive(Clone)]
+pub(crate) struct Ageless {
+    pub partition: PartitionId,
+    pub table: TableId,
+    pub nodes: Vec<Handle>,
+    pub at_least: Epoch,
+}
+shoal_wire::message! { Ageless { 1: partition, 2: table, 3: nodes, 4: at_least } }
 
 /// Asks in the same way which of some ids have been erased after an epoch, and when first. Any partition knows.
 #[derive(Clone)]

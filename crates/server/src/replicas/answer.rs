@@ -199,6 +199,7 @@ impl Replicas {
             Request::Lives(question) => self.reply(self.lives(question).await),
             Request::Trace(question) => self.reply(self.trace(question).await?),
             Request::TraceLater(question) => self.reply(self.trace_later(question).await?),
+            Request::Ageless(question) => self.reply(self.ageless(question).await),
             Request::ErasedSince(question) => self.reply(self.erased_since(question).await),
             Request::Survey(_) => self.reply(self.survey(graph).await),
         })

@@ -7,7 +7,7 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId};
 use tokio::time::Instant;
 
 use super::Replicas;
-use crate::peers::messages::{ErasedSince, Later, Lives, Trace, TraceLater};
+use crate::peers::messages::{Ageless, ErasedSince, Later, Lives, Trace, TraceLater};
 use crate::shortage::Shortage;
 
 /// A question waits this long for its replica to reach the epoch.
@@ -70,6 +70,12 @@ impl Replicas {
             Ok(ids.iter().filter_map(erased).collect())
         };
         self.read_newest(partition, at_least, read).await
+    }
+
+    pub(super) async fn ageless(&self, question: Ageless) -> Option<Vec<Handle>> {
+        let Ageless { partition, table, nodes, at_least } = question;
+        let are_dated = self.ports.state().layout.dated_from <= Epoch::IMPORT;
+        self.read_newest(partition, at_least, move |it| it.ageless((table, &nodes), are_dated)).await
     }
 
     async fn read_newest<T: Send + 'static>(

@@ -60,23 +60,13 @@ impl Graph for Server {
         let (graph, deadline) = self.target(&request).await?;
         let call = super::writes::call_of(&request, deadline)?;
         let (began, write) = (Instant::now(), request.into_inner());
-        let has_strings = write.strings() > 0;
-        let (write, erased) = self.number_strings(graph, write, call).await?;
-        let (edges, _) = write.counts();
+        let edges = write.counts().0 + write.src_names.len();
+        let edges = edges + write.edges.iter().map(|it| it.src_names.len()).sum::<usize>();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
-        let again = (!erased.is_empty()).then(|| write.clone());
-        let mut answer = serving.write(write, call).await;
-        let is_unnamed =
-            |answer: &Result<_, _>| answer.as_ref().is_err_and(|it| *it == Error::unnamed());
-        if let Some(write) = again.filter(|_| is_unnamed(&answer)) {
-            self.revive_strings(graph, erased, call).await?;
-            answer = Box::pin(serving.write(write, call)).await;
-        }
-        if has_strings && is_unnamed(&answer) {
-            let cause =
-                "nothing was written: a string id was erased meanwhile: send the write again";
-            answer = Err(Error::unavailable(cause));
-        }
+        let answer = match write.strings() {
+            0 => serving.write(write, call).await,
+            _ => Box::pin(self.write_with_strings((graph, &serving), write, call)).await,
+        };
         METERS.wrote(&answer, edges, began.elapsed());
         let mut reply = Response::new(answer?);
         reply.metadata_mut().insert(GATEWAY_HEADER, serving.next_gateway().0.into());

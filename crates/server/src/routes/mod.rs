@@ -16,6 +16,7 @@ mod import;
 mod pages;
 mod samples;
 mod status_page;
+mod strings;
 mod table;
 mod writes;
 

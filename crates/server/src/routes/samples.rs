@@ -1,20 +1,16 @@
 //! The calls `Sample` and `Features`: which graph they are about, and whether the caller may read it.
-//! And the string ids in a `Write`, which need the same client.
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use shoal_client::{Call, Client};
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::DEFAULT_GRAPH;
-use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER};
 use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, timeout};
 use tonic::Request;
 
 use super::{deadline, grant_of, priority_of};
-use crate::gateway;
 use crate::samplers::Terms;
 use crate::server::Server;
 
@@ -23,47 +19,7 @@ const CONFIRMATION: Duration = Duration::from_millis(300);
 /// A writer is acknowledged before most servers have heard of its epoch. A read waits this long for its own to hear.
 const NEWS: Duration = Duration::from_millis(20);
 
-/// The most string ids in a write, and the memory that each takes while it is looked up.
-const MOST_STRINGS: usize = 250_000;
-const STRING_BYTES: usize = 1 << 10;
-
 impl Server {
-    /// The same write, with integers in place of its string ids, and those of them that have been erased.
-    pub(super) async fn number_strings(
-        &self,
-        graph: GraphId,
-        write: WriteRequest,
-        gateway::Call { priority, deadline, .. }: gateway::Call,
-    ) -> Result<(WriteRequest, Vec<String>), Error> {
-        let strings = write.strings();
-        if strings == 0 {
-            return Ok((write, Vec::new()));
-        } else if strings > MOST_STRINGS {
-            return Err(Error::InvalidArgument(format!(
-                "a write of {strings} string ids is over the limit of {MOST_STRINGS}: split it"
-            )));
-        }
-        let write = Mutex::new(write);
-        let number = move |client: &Client, call: &Call| {
-            let write = &mut *write.lock();
-            client.number_strings(write, call).map(|erased| (std::mem::take(write), erased))
-        };
-        let terms = Terms { priority, deadline, bytes: strings * STRING_BYTES };
-        self.started()?.samplers.read((&self.address, graph), terms, number).await
-    }
-
-    /// Stores the `erased` strings of a write that creates their nodes anew.
-    pub(super) async fn revive_strings(
-        &self,
-        graph: GraphId,
-        erased: Vec<String>,
-        gateway::Call { priority, deadline, .. }: gateway::Call,
-    ) -> Result<(), Error> {
-        let terms = Terms { priority, deadline, bytes: erased.len() * STRING_BYTES };
-        let revive = move |client: &Client, call: &Call| client.revive_strings(&erased, call);
-        self.started()?.samplers.read((&self.address, graph), terms, revive).await
-    }
-
     pub(super) async fn read<Q: Send + Sync + 'static, R: Send + 'static>(
         &self,
         request: Request<Q>,

@@ -61,8 +61,9 @@ impl Blanking<'_> {
             let own = merger.handle(shelf.first_slot + node);
             for _ in shelf.start(node, at)..shelf.start(node + 1, at) {
                 let old = scan.next()?;
+                let lacking = if self.blanks.is_lean() { old.tied_until } else { Epoch(0) };
                 let is_unread = old.known_at < self.before
-                    && !self.pinned.iter().any(|it| it.0 > old.tied_until && it.1.contains(&old.known_at));
+                    && !self.pinned.iter().any(|it| it.0 > lacking && it.1.contains(&old.known_at));
                 let blank = is_unread
                     .then_some(Handle(0))
                     .or_else(|| self.blanks.neighbor(own, old.neighbor));

@@ -52,6 +52,9 @@ pub(super) fn apply(record: &Record, nodes: &[Nodes], times: &mut [TimeTables], 
                 blanks.apply(entries, None, |slot| nodes[at].handle_since(slot, epoch))
             });
         }
+        for (_, dates) in times[at].waiting.iter_mut().filter(|it| it.0 == relation.table) {
+            dates.rewrite(|epoch, items| blanks.apply_to_dates(items, |slot| nodes[at].handle_since(slot, epoch)));
+        }
         let is_new = |table, id| table == new.table && new.ids.binary_search(&id).is_ok();
         for (_, removed) in times[at].removed.iter_mut().filter(|it| it.0 == relation.table) {
             removed.forget_pending(|it| {
