@@ -136,9 +136,9 @@ impl Ahead {
         [&all[..due], &all[due..]].map(|entries| NewEntries::gather(entries, schema))
     }
 
-    /// How many entries are later than `clock`.
-    pub fn count_after(&self, clock: Time) -> u64 {
-        self.beyond(clock).map(|run| run.between(clock, Time::MAX).len() as u64).sum()
+    /// How many entries are later than `clock`, and not later than `until`.
+    pub fn count_between(&self, clock: Time, until: Time) -> u64 {
+        self.beyond(clock).map(|run| run.between(clock, until).len() as u64).sum()
     }
 
     /// The slot and the neighbor of every entry that is later than `clock`.
