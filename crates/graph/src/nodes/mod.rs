@@ -171,7 +171,7 @@ impl Nodes {
 
     /// A node's row number, counted from the first that was not imported.
     #[inline(always)]
-    fn written_row(&self, node: Handle) -> Option<u64> {
+    pub fn written_row(&self, node: Handle) -> Option<u64> {
         self.owners.place(node).1.checked_sub(self.imported.into())
     }
 
