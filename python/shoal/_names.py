@@ -1,10 +1,11 @@
 """Turns the nodes that a caller names, by integer or by string, into integer ids."""
 
 import json
+import re
 import time
-from collections.abc import Callable
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 
@@ -12,7 +13,8 @@ from . import _checks, _native
 from ._checks import Ids
 from .errors import Error, InvalidArgument, UnknownNode
 
-T = TypeVar("T")
+# A list of nodes in a write: strings, or the bytes of an int64 array.
+Written = list[str] | bytes
 
 # No string has this id.
 NO_ID = 0
@@ -87,56 +89,22 @@ class Names:
         """The id that each string has by now, or else the one that it would get."""
         return _int64s(self._connect(deadline).ids_to_be(strings, deadline.left()))
 
-    def ids_to_write(self, name: str, value: Any, deadline: Deadline) -> Ids:
-        """Converts nodes that must exist to ids, for a write."""
-        return self._surely(lambda: self.ids(name, value, deadline), deadline)
-
-    def ids_to_remove(self, name: str, value: Any, deadline: Deadline) -> Ids:
-        """Converts the ends of edges to remove. An unknown string gets the id that it would have.
-
-        A slower feed may yet create its node. The string is not stored.
-        """
-        if not self.exist or (strings := _strings(name, value)) is None:
-            return self._ids_of_strings(name, value, deadline, "an edge's ends as strings")
-        return _int64s(self._connect(deadline).ids_to_be(strings, deadline.left()))
+    def to_write(self, name: str, value: Any) -> Written:
+        """Checks a list of nodes for a write, which looks up its strings itself."""
+        strings = _strings(name, value) if self.exist else None
+        return strings or _checks.ids(name, value).tobytes()
 
     def ids_to_erase(self, value: Any, deadline: Deadline) -> Ids:
         """Converts nodes to erase. An unknown string gets the id that it would have."""
         if not self.exist or (strings := _strings("ids", value)) is None:
             return _checks.ids("ids", value)
-        return _int64s(self._connect(deadline).ids_to_be(strings, deadline.left()))
+        return self.ids_to_be(strings, deadline)
 
-    def hints(self, name: str, value: Any, deadline: Deadline) -> Any:
-        """Placement hints, with any strings converted to ids. Unknown strings are ignored."""
+    def hints(self, name: str, value: Any) -> Any:
+        """Placement hints. A string gets the id that it very probably has, if it has any."""
         if not self.exist or (strings := _strings(name, value)) is None:
             return value
-        return self.ids(name, strings, deadline, lenient=True)
-
-    def ids_to_create(self, name: str, value: Any, deadline: Deadline, revives: bool) -> Ids:
-        """Converts nodes that a write may create to ids.
-
-        In a graph with string ids, a new string is given an id, and an integer is accepted only if
-        it is already the id of some string. An erased string is stored only if it `revives`.
-        """
-        if self.exist and (strings := _strings(name, value)) is not None:
-            table = self._connect(deadline)
-            if revives:
-                return _int64s(table.ids(strings, True, deadline.left()))
-            return _int64s(table.register_unless_erased(strings, deadline.left()))
-        return self._ids_of_strings(name, value, deadline, "a new node's id as a string")
-
-    def _ids_of_strings(self, name: str, value: Any, deadline: Deadline, remedy: str) -> Ids:
-        """Integer ids. With string ids, one that no string has is probably a string of digits."""
-        ids = _checks.ids(name, value)
-        if self.exist and len(ids):
-            try:
-                self._surely(lambda: self.names(ids, deadline), deadline)
-            except UnknownNode as error:
-                raise InvalidArgument(
-                    f"{name} holds {error.ids[0]}, which is no {self._noun}'s id. This graph has"
-                    f" string ids, so give {remedy}"
-                ) from None
-        return ids
+        return np.array(_native.likely_ids(strings), np.int64)
 
     def names(self, ids: Ids, deadline: Deadline) -> list[str]:
         return self._connect(deadline).names(ids.tobytes(), deadline.left())
@@ -149,22 +117,26 @@ class Names:
         """Whether any of these arguments names nodes by their strings."""
         return self.exist and any(it is not None and _strings("ids", it) for it in given)
 
-    def explain(self, error: Error, deadline: Deadline) -> None:
-        """Puts strings in place of the integer ids in an error, if the cluster can tell them."""
+    def explain(self, error: Error, deadline: Deadline, given: Sequence[Any] = ()) -> None:
+        """Puts strings in place of the integer ids in an error. Some may have been `given`."""
         if not (self.exist and isinstance(error, UnknownNode | InvalidArgument)):
             return
-        with suppress(Error):
-            table = self._connect(deadline)
-            error.args = (table.put_names_in(str(error), deadline.left()),)
-            if isinstance(error, UnknownNode):
-                error.ids = self.names(np.array(error.ids, np.int64), deadline)
+        # The table does not have a string that is unknown, and nearly every string has its hash.
+        strings = [it for own in given if own is not None for it in _strings("ids", own) or ()]
+        known = dict(zip(_native.likely_ids(strings), strings, strict=True))
 
-    def _surely(self, look_up: Callable[[], T], deadline: Deadline) -> T:
-        """A read may lag, but a write is refused only for a node that the catalog lacks too."""
-        with suppress(UnknownNode):
-            return look_up()
-        self.catch_up(deadline)
-        return look_up()
+        def quoted(number: re.Match[str]) -> str:
+            string = known.get(int(number[0]))
+            return number[0] if string is None else json.dumps(string, ensure_ascii=False)
+
+        error.args = (re.sub(r"\d+", quoted, str(error)),)
+        with suppress(Error):
+            if isinstance(error, UnknownNode):
+                if others := [it for it in error.ids if it not in known]:
+                    names = self.names(np.array(others, np.int64), deadline)
+                    known |= dict(zip(others, names, strict=True))
+                error.ids = [known[it] for it in error.ids]
+            error.args = (self._connect(deadline).put_names_in(str(error), deadline.left()),)
 
     def _connect(self, deadline: Deadline) -> _native.Names:
         if self._first is not None:
@@ -192,6 +164,11 @@ def _strings(name: str, value: Any) -> list[str] | None:
     except UnicodeEncodeError:
         raise InvalidArgument(f"{name} must be valid Unicode") from None
     return list(value)
+
+
+def count(nodes: Written) -> int:
+    """How many nodes a list has."""
+    return len(nodes) // 8 if isinstance(nodes, bytes) else len(nodes)
 
 
 def _int64s(buffer: _native.Buffer) -> Ids:

@@ -2,13 +2,12 @@
 
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from functools import partial
 from typing import Any
 
 import numpy as np
 
-from . import _checks, _columns, _times
-from ._names import Deadline
+from . import _checks, _columns, _names, _times
+from ._names import Deadline, Written
 from ._schema import Group
 from .errors import Error, InvalidArgument
 from .reader import Reader
@@ -27,8 +26,6 @@ class Sections:
         self, graph: Reader, nodes: Any, edges: Any, has_key: bool, deadline: Deadline
     ) -> None:
         self._graph, self._has_key, self._deadline = graph, has_key, deadline
-        self.revives = False
-        """Whether erased strings are stored again. Only a write that creates their nodes may."""
         self._nodes = list(_sections("nodes", nodes, NODE_COLUMNS))
         self._edges = list(_sections("edges", edges, EDGE_COLUMNS))
         self.encoded_for: list[int] = []
@@ -53,14 +50,6 @@ class Sections:
     def dates_rows(self) -> bool:
         return bool(self._given("row_time"))
 
-    def all_times(self) -> bytes:
-        return b"".join(
-            self._times(own, name, np.size(own[name]))
-            for _, own in self._nodes + self._edges
-            for name in ("time", "row_time")
-            if own.get(name) is not None
-        )
-
     def nodes(self, epoch: int | None = None) -> list[dict[str, Any]]:
         """Encodes the rows for the present groups, or for those of an `epoch`."""
         self.encoded_for.clear()
@@ -82,10 +71,10 @@ class Sections:
         groups = self._graph._schema.groups
         return any(groups[it].dropped is not None for it in self.encoded_for)
 
-    def edges(self, create_missing: bool) -> list[dict[str, Any]]:
-        return [self._of_edges(*it, create_missing) for it in self._edges]
+    def edges(self) -> list[dict[str, Any]]:
+        return [self._of_edges(*it) for it in self._edges]
 
-    def removals(self, remove: Any) -> list[tuple[Any, list[bytes]]]:
+    def removals(self, remove: Any) -> list[tuple[Any, list[Written], list[bytes]]]:
         """The edges to remove: each relation, with its columns."""
         if remove is not None and not self._graph._schema.is_typed:
             if not isinstance(remove, Mapping):
@@ -93,17 +82,17 @@ class Sections:
             remove = {None: remove}
         return [self._of_removals(*it) for it in _sections("remove", remove, REMOVAL_COLUMNS)]
 
-    def _of_removals(self, key: Any, given: Columns) -> tuple[Any, list[bytes]]:
+    def _of_removals(self, key: Any, given: Columns) -> tuple[Any, list[Written], list[bytes]]:
         relation, e_id = self._graph._schema.relation(key).key, given.get("e_id")
         if given.get("src") is None or given.get("dst") is None:
             raise InvalidArgument("remove needs the src and the dst of each edge")
         src, dst = (
-            self._graph._names_of[node_type].ids_to_remove(end, given[end], self._deadline)
+            self._graph._names_of[node_type].to_write(end, given[end])
             for end, node_type in [("src", relation[0]), ("dst", relation[2])]
         )
-        ids = b"" if e_id is None else _times.int64s("e_id", e_id, len(src)).tobytes()
-        times = [self._times(given, name, len(src)) for name in ("time", "known_at")]
-        return relation, [src.tobytes(), dst.tobytes(), ids, *times]
+        ids = b"" if e_id is None else _times.int64s("e_id", e_id, _names.count(src)).tobytes()
+        times = [self._times(given, name, _names.count(src)) for name in ("time", "known_at")]
+        return relation, [src, dst], [ids, *times]
 
     def _given(self, *names: str) -> list[Any]:
         values = [own.get(name) for _, own in self._nodes + self._edges for name in names]
@@ -123,10 +112,7 @@ class Sections:
         has_ids = given.get("ids") is not None
         if has_ids != bool(features) and not (has_ids and node_type):
             raise InvalidArgument("ids and x go together: pass both or neither")
-        names = graph._names_of[node_type]
-        ids = names.ids_to_create(
-            "ids", given["ids"] if has_ids else (), self._deadline, self.revives
-        )
+        ids = graph._names_of[node_type].to_write("ids", given["ids"] if has_ids else ())
 
         def rows(name: str) -> bytes:
             def convert(groups: list[Group]) -> bytes:
@@ -147,7 +133,7 @@ class Sections:
                         f" {groups[0].columns}, in place of {told}: pass a table that names its"
                         " columns, or read graph.feature_names and put the values in that order"
                     )
-                data = _checks.rows(title, own, len(ids), groups[0].dim, groups[0].dtype)
+                data = _checks.rows(title, own, _names.count(ids), groups[0].dim, groups[0].dtype)
                 self.encoded_for.append(groups[0].table)
                 return data
 
@@ -165,14 +151,14 @@ class Sections:
 
         return {
             "node_type": node_type,
-            "ids": ids.tobytes(),
+            "ids": ids,
             "features": [(name, rows(name)) for name in features],
-            "row_time": self._times(given, "row_time", len(ids)),
-            "row_known_at": self._times(given, "row_known_at", len(ids)),
-            **self._hints(given, "near", node_type, len(ids)),
+            "row_time": self._times(given, "row_time", _names.count(ids)),
+            "row_known_at": self._times(given, "row_known_at", _names.count(ids)),
+            **self._hints(given, "near", node_type, _names.count(ids)),
         }
 
-    def _of_edges(self, key: Any, given: Columns, create_missing: bool) -> dict[str, Any]:
+    def _of_edges(self, key: Any, given: Columns) -> dict[str, Any]:
         relation = self._graph._schema.relation(key)
         if relation.is_reverse:
             forward = (relation.key[2], relation.key[1].removeprefix("rev_"), relation.key[0])
@@ -184,19 +170,17 @@ class Sections:
         hints: dict[str, Any] = {}
         for end, node_type in names.items():
             own, ids = self._graph._names_of[node_type], given.get(end)
-            create = partial(own.ids_to_create, revives=self.revives)
-            read = create if create_missing else own.ids_to_write
-            ends[end] = read(end, () if ids is None else ids, self._deadline)
-            hints |= self._hints(given, f"{end}_near", node_type, len(ends[end]))
-        count, e_id = len(ends["src"]), given.get("e_id")
+            ends[end] = own.to_write(end, () if ids is None else ids)
+            hints |= self._hints(given, f"{end}_near", node_type, _names.count(ends[end]))
+        count, e_id = _names.count(ends["src"]), given.get("e_id")
         attr = _columns.in_order("edge_attr", given.get("edge_attr"), relation.attributes())
-        if count != len(ends["dst"]):
+        if count != _names.count(ends["dst"]):
             raise InvalidArgument(
-                f"src has {count} ids and dst {len(ends['dst'])}: they must pair up"
+                f"src has {count} ids and dst {_names.count(ends['dst'])}: they must pair up"
             )
         return {
             "edge_type": relation.key,
-            **{end: ids.tobytes() for end, ids in ends.items()},
+            **ends,
             **hints,
             "time": self._times(given, "time", count),
             "edge_attr": b"" if attr is None else _times.edge_attr(attr, count, relation),
@@ -218,7 +202,7 @@ class Sections:
         if node_type and self._graph._schema.has_type(near) and near[1] is not None:
             of, near = self._graph._schema.split(name, near)
             node_type = of.name
-        ids = self._graph._names_of[node_type].hints(name, near, self._deadline)
+        ids = self._graph._names_of[node_type].hints(name, near)
         return {name: _times.int64s(name, ids, count).tobytes(), f"{name}_type": node_type}
 
 

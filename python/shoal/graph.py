@@ -6,7 +6,7 @@ is the Rust client's, which runs on the calling thread with the GIL released.
 
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from multiprocessing.reduction import ForkingPickler
 from time import monotonic
 from typing import Any
@@ -14,11 +14,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _additions, _checks, _native, _times
+from . import _additions, _checks, _names, _native, _times
 from ._names import Names
 from ._schema import Schema
 from ._writes import Sections
-from .errors import Error, InvalidArgument, LateWarning, Unavailable, warn
+from .errors import Error, InvalidArgument, LateWarning, warn
 from .history import Stamped, unstamp
 from .reader import Reader, view
 from .results import Ack, Erasure
@@ -30,7 +30,6 @@ LISTING_PAUSE_SECONDS = 1.0
 # Part of the refusal of a key that a write with other bytes has used.
 KEY_REUSED = "for a write with other contents"
 # Part of the refusal of a write whose string was erased after it had been stored.
-UNNAMED = "a string id of this write has just been erased"
 # Python shows the same warning only once for each line of code. This message holds no numbers, so
 # that it stays the same and is not repeated for every write.
 LATE_MESSAGE = (
@@ -273,19 +272,9 @@ class Graph(Reader):
                 raise InvalidArgument(problem)
             warn(UserWarning(problem))
         move = None if bookmark is None else _checks.bookmark(bookmark)
-        feed = None if move is None else move[0]
-        with closing(self._client.feeding(feed)) as feeding:
-            sections = Sections(self, nodes, edges, key is not None, deadline)
-            try:
-                rows, links = sections.nodes(), sections.edges(create_missing)
-                removals = sections.removals(remove)
-            except Unavailable as error:
-                # If its strings get no ids, the write is never sent, and no server sees its times.
-                feeding.fail()
-                if error.lack in ("memory", "disk"):
-                    self._client.note_refusal(feed, sections.all_times())
-                raise
-        count = sum(len(it["ids"]) for it in rows) // 8
+        sections = Sections(self, nodes, edges, key is not None, deadline)
+        rows, links, removals = sections.nodes(), sections.edges(), sections.removals(remove)
+        count = sum(_names.count(it["ids"]) for it in rows)
         options = {
             "key": None if key is None else _checks.text("key", key),
             "create_missing": create_missing,
@@ -322,18 +311,7 @@ class Graph(Reader):
                     return answer
             return send_or_repeat(sections.nodes())
 
-        while True:
-            try:
-                fields, is_very_late = self._explaining(
-                    send_as_needed, sections.given_ids(), deadline
-                )
-                break
-            except InvalidArgument as error:
-                if UNNAMED not in str(error):
-                    raise
-            self._names.catch_up(deadline)
-            sections.revives = True
-            rows, links = sections.nodes(), sections.edges(create_missing)
+        fields, is_very_late = self._explaining(send_as_needed, sections.given_ids(), deadline)
         ack = Ack(*fields, history=self.history)
         if is_very_late or (ack.superseded and not sections.dates_rows()):
             warn(LateWarning(SUPERSEDED_MESSAGE if ack.superseded else LATE_MESSAGE))

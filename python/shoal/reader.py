@@ -481,7 +481,7 @@ class Reader:
                 return answer
 
     def _age(self, answer: Any, seconds: float) -> bool:
-        """Adds to the `lag` of an answer that has been held back. Says whether it is still fresh."""
+        """Adds to the `lag` of an answer that was held back. Says whether it is still fresh."""
         fields = answer if isinstance(answer, dict) else vars(answer)
         before = fields["lag"]
         fields["lag"] += seconds
@@ -602,7 +602,7 @@ class Reader:
             return call()
         except Error as error:
             if self._names.are_in(*given):
-                self._names.explain(error, deadline)
+                self._names.explain(error, deadline, given)
             raise
 
     def _input_time(self, value: Any, count: int) -> bytes | None:

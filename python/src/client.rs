@@ -252,11 +252,10 @@ impl Client {
         timeout: Option<f64>,
     ) -> PyResult<(AckFields, bool)> {
         let ack = call(py, timeout, |call| {
-            write::with(&nodes, &edges, &options, |write| match &options.bookmark {
-                Some((name, from, to)) => {
-                    self.0.write_and_move(write, &Bookmark { name, from, to }, call)
-                }
-                None => self.0.write(write, call),
+            let bookmark =
+                options.bookmark.as_ref().map(|(name, from, to)| Bookmark { name, from, to });
+            write::with(&nodes, &edges, &options, |it| {
+                self.0.write_named(it, bookmark.as_ref(), call)
             })
         })?;
         let times = write::earliest(&nodes, &edges).zip(ack.clock);
@@ -274,19 +273,6 @@ impl Client {
     ) -> PyResult<()> {
         let idle_after = duration(idle_after)?;
         call(py, timeout, |call| self.0.set_feeds(&names, idle_after, call))
-    }
-
-    /// Keeps the feed with this bookmark from going idle while its write is being prepared.
-    fn feeding(&self, bookmark: Option<&str>) -> Feeding {
-        Feeding(Some(self.0.feeding(bookmark)))
-    }
-
-    /// Gives the times of a write whose new string ids have found no room.
-    fn note_refusal(&self, py: Python, bookmark: Option<&str>, times: &[u8]) -> PyResult<()> {
-        call(py, None, |_| {
-            self.0.note_refusal(bookmark, call::ids(times).iter());
-            Ok(())
-        })
     }
 
     /// What a bookmark holds. Later reads through this client see every write that has moved it.
@@ -342,20 +328,6 @@ impl Client {
 
     fn unpin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {
         call(py, timeout, |call| self.0.unpin(name, call))
-    }
-}
-
-#[pyclass(module = "shoal._native")]
-pub struct Feeding(Option<shoal_client::Feeding>);
-
-#[pymethods]
-impl Feeding {
-    fn fail(&self) {
-        self.0.iter().for_each(shoal_client::Feeding::fail);
-    }
-
-    fn close(&mut self) {
-        self.0 = None;
     }
 }
 

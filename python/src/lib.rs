@@ -27,7 +27,7 @@ mod native {
     use crate::{
         assembly::Loan,
         balance::{Balancer, pieces},
-        client::{Client, Feeding, Snapshot, Source},
+        client::{Client, Snapshot, Source},
         columns::{convert_numbers, convert_texts, find_columns},
         loader::Loader,
         names::Names,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_protocol::limits::FEED_PULSE;
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{Channel, proto};
+use shoal_protocol::{Channel, Error, proto};
 use shoal_types::Time;
 
 use crate::{Call, Client};
@@ -54,6 +54,21 @@ impl Client {
     ) {
         if let Some((&earliest, &latest)) = times.clone().min().zip(times.max()) {
             self.notify(bookmark, (earliest, latest), NOTICE);
+        }
+    }
+
+    /// Tells the servers what they must know of a write that has failed.
+    pub(crate) fn note_failure(
+        &self,
+        write: &proto::WriteRequest,
+        feeding: &Feeding,
+        error: &Error,
+    ) {
+        if error.full().is_some_and(|full| !full.clock_follows) && write.backfill.is_none() {
+            self.note_refusal(write.bookmark.as_ref().map(|it| &*it.name), write.times());
+        }
+        if matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. }) {
+            feeding.fail();
         }
     }
 

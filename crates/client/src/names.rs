@@ -343,8 +343,11 @@ impl Names {
                 (1..=LOOK_AHEAD).map(move |more| (at, candidate(names[at], attempt + more)))
             };
             let later = Vec::from_iter(free.iter().flat_map(later));
-            let held = self.read(&Vec::from_iter(later.iter().map(|it| it.1)), sure, deadline, call)?;
-            let is_own = |&(at, id): &(usize, i64)| held.get(&id).is_some_and(|it| **it == *names[at].as_bytes());
+            let held =
+                self.read(&Vec::from_iter(later.iter().map(|it| it.1)), sure, deadline, call)?;
+            let is_own = |&(at, id): &(usize, i64)| {
+                held.get(&id).is_some_and(|it| **it == *names[at].as_bytes())
+            };
             later.into_iter().filter(is_own).for_each(|(at, id)| found[at] = Found::Id(id));
         }
         Ok(found)

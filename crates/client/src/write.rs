@@ -20,7 +20,7 @@ use crate::process::lock;
 use crate::progress::Failed;
 use crate::snapshot::checked_name;
 use crate::write_router::Trip;
-use crate::{Call, Client, Mark, Removals, WriteEdges, WriteNodes};
+use crate::{Call, Client, Feeding, Mark, Removals, WriteEdges, WriteNodes};
 
 /// The longest that a refusal is held back while its call is withdrawn.
 const WITHDRAWAL: Duration = Duration::from_secs(2);
@@ -106,6 +106,13 @@ pub struct Bookmark<'a> {
     pub to: &'a [u8],
 }
 
+impl Bookmark<'_> {
+    pub(crate) fn encoded(&self) -> proto::BookmarkMove {
+        let (from, to) = (self.from.to_vec().into(), self.to.to_vec().into());
+        proto::BookmarkMove { name: self.name.into(), from, to }
+    }
+}
+
 /// The acknowledgement that a write is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
@@ -146,11 +153,10 @@ impl Client {
     pub fn write_and_move(
         &self,
         write: &Write,
-        &Bookmark { name, from, to }: &Bookmark,
+        bookmark: &Bookmark,
         call: &Call,
     ) -> Result<Ack, Error> {
-        let (name, from, to) = (name.to_owned(), from.to_vec().into(), to.to_vec().into());
-        self.send(write, (Some(proto::BookmarkMove { name, from, to }), None), call)
+        self.send(write, (Some(bookmark.encoded()), None), call)
     }
 
     /// What a bookmark holds, as of every write acknowledged before this call.
@@ -247,15 +253,19 @@ impl Client {
     }
 
     /// The error that names every end of a write's edges that does not exist, of the type that `error` is about.
-    fn all_unknown(&self, write: &Write, error: &Error, deadline: Deadline) -> Option<Error> {
+    fn all_unknown(
+        &self,
+        write: &proto::WriteRequest,
+        error: &Error,
+        deadline: Deadline,
+    ) -> Option<Error> {
         let Error::UnknownNode { node_type, .. } = error else { return None };
-        let rows =
-            write.nodes.iter().filter(|it| it.node_type == &**node_type).flat_map(|it| it.ids);
-        let given: HashSet<_> = rows.chain(write.ids).collect();
+        let rows = write.nodes.iter().filter(|it| it.r#type == **node_type).flat_map(|it| &it.ids);
+        let given: HashSet<_> = rows.chain(&write.ids).collect();
         let ends =
-            write.edges.iter().flat_map(|it| [(it.edge_type.0, it.src), (it.edge_type.2, it.dst)]);
-        let ends = ends.filter(|end| end.0 == &**node_type).flat_map(|end| end.1);
-        let ends = ends.chain(write.src).chain(write.dst).filter(|id| !given.contains(id));
+            write.edges.iter().flat_map(|it| [(&it.src_type, &it.src), (&it.dst_type, &it.dst)]);
+        let ends = ends.filter(|end| **end.0 == **node_type).flat_map(|end| end.1);
+        let ends = ends.chain(&write.src).chain(&write.dst).filter(|id| !given.contains(id));
         let ends = Vec::from_iter(ends.copied().collect::<BTreeSet<_>>());
         let call = Call { timeout: Some(deadline.left()), ..Call::default() };
         let nodes = self.table(self.known_schema().type_named(node_type).ok()?.table).ok()?;
@@ -295,25 +305,38 @@ impl Client {
     ) -> Result<Ack, Error> {
         // The time that it takes to copy a large write counts too.
         let deadline = self.deadline(call);
-        // A server without the level would ignore removals, and acknowledge the rest.
-        if write.remove.iter().any(|it| !it.src.is_empty())
-            && !self.has_level(Level::REMOVALS, deadline)
-        {
-            self.catch_up(&Call { timeout: Some(deadline.left()), ..*call })?;
+        let request = self.request(write, (bookmark, backfill), deadline)?;
+        let feeding = self.feeding(request.bookmark.as_ref().map(|it| &*it.name));
+        self.send_request(request, &feeding, deadline)
+    }
+
+    /// A server without the level would ignore removals, and acknowledge the rest.
+    pub(crate) fn require_removals(&self, deadline: Deadline) -> Result<(), Error> {
+        if !self.has_level(Level::REMOVALS, deadline) {
+            self.catch_up(&deadline.rest())?;
             if !self.has_level(Level::REMOVALS, deadline) {
                 return Err(Error::InvalidArgument(Level::REMOVALS.refuse("removing edges")));
             }
         }
-        let random = random()?;
-        let key = write
-            .key
-            .map_or_else(|| Ok(format!("{random:032x}")), |key| checked_name("a key", key))?;
-        let number = random as u64 | 1;
-        let feed = bookmark.as_ref().map(|it| it.name.clone());
-        let feeding = self.feeding(feed.as_deref());
-        let request = proto::WriteRequest {
-            key: key.clone(),
-            call: number,
+        Ok(())
+    }
+
+    /// The message for a write, which has a key in any case.
+    pub(crate) fn request(
+        &self,
+        write: &Write,
+        (bookmark, backfill): (Option<proto::BookmarkMove>, Option<u32>),
+        deadline: Deadline,
+    ) -> Result<proto::WriteRequest, Error> {
+        if write.remove.iter().any(|it| !it.src.is_empty()) {
+            self.require_removals(deadline)?;
+        }
+        let key = match write.key {
+            Some(key) => checked_name("a key", key)?,
+            None => format!("{:032x}", random()?),
+        };
+        Ok(proto::WriteRequest {
+            key,
             src: write.src.to_vec(),
             dst: write.dst.to_vec(),
             ids: write.ids.to_vec(),
@@ -344,17 +367,28 @@ impl Client {
             encoded_for: write.encoded_for.to_vec(),
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
             ..Default::default()
-        };
+        })
+    }
+
+    /// Sends a write as one call, which may go through several servers.
+    pub(crate) fn send_request(
+        &self,
+        request: proto::WriteRequest,
+        feeding: &Feeding,
+        deadline: Deadline,
+    ) -> Result<Ack, Error> {
+        let (key, number) = (request.key.clone(), random()? as u64 | 1);
+        let request = &proto::WriteRequest { call: number, ..request };
         let bytes = request.checked_size()?;
         let (has_times, (edges, rows)) = (request.times().next().is_some(), request.counts());
         // A node that does not exist yet may need a string id, or a row of zeros that is one too many.
-        let needs_nodes = write.create_missing
-            || (self.cluster.schema.names().is_some() && !write.ids_have_names);
+        let needs_nodes = request.create_missing
+            || (self.cluster.schema.names().is_some() && !request.ids_have_names);
         let is_conditional = has_times
             || request.bookmark.is_some()
             || needs_nodes
-            || !write.nodes.is_empty()
-            || !write.remove.is_empty();
+            || !request.nodes.is_empty()
+            || !request.remove.is_empty();
         // The write may be sent through a second server while the first still has it. The key keeps it
         // from being committed twice.
         let (process, sent) = (self.cluster.process.get(), Instant::now());
@@ -364,11 +398,12 @@ impl Client {
             (router.gateway(bytes), router.overdue_after())
         };
         let plan = Plan::write(is_conditional, bytes, overdue.min(deadline.timeout / 2), planned);
-        let send = async |mut graph: GraphClient<Channel>, mut request: Request<_>| {
+        let send = async |mut graph: GraphClient<Channel>,
+                          mut request: Request<&proto::WriteRequest>| {
             if let Ok(counts) = format!("{edges},{rows}").parse() {
                 request.metadata_mut().insert(COUNTS_HEADER, counts);
             }
-            graph.write(request).await
+            graph.write(request.map(Clone::clone)).await
         };
         let (acknowledged_by, reply) = self
             .cluster
@@ -389,23 +424,12 @@ impl Client {
                     let cause = format!("one attempt got no answer, and another failed: {error}");
                     Error::WriteInDoubt { key, cause }
                 }
-                _ if error.may_lack_ids() && backfill.is_none() => {
-                    self.all_unknown(write, &error, deadline).unwrap_or(error)
+                _ if error.may_lack_ids() && request.backfill.is_none() => {
+                    self.all_unknown(request, &error, deadline).unwrap_or(error)
                 }
                 _ => error,
             })
-            .inspect_err(|error| {
-                if error.full().is_some_and(|full| !full.clock_follows) && backfill.is_none() {
-                    let of_edges = write.edges.iter().flat_map(|it| it.time).chain(write.time);
-                    let of_edges = of_edges.chain(write.remove.iter().flat_map(|it| it.known_at));
-                    let of_rows =
-                        write.nodes.iter().flat_map(|it| it.row_time).chain(write.row_time);
-                    self.note_refusal(feed.as_deref(), of_edges.chain(of_rows));
-                }
-                if matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. }) {
-                    feeding.fail();
-                }
-            })?;
+            .inspect_err(|error| self.note_failure(request, feeding, error))?;
         let hint =
             reply.metadata().get(GATEWAY_HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
         let trip =

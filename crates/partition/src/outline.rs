@@ -57,7 +57,13 @@ impl<'a> Outline<'a> {
             (Schema::empty(GraphId::default(), partitions), input.is_typed());
         for of_type in &input.node_types {
             let table = schema.add_node_type(of_type.name);
-            let unread = |names: &Names| names.width(0).map(|width| NameTable { digest: 0, width, lacks_erased: names.lacks_erased });
+            let unread = |names: &Names| {
+                names.width(0).map(|width| NameTable {
+                    digest: 0,
+                    width,
+                    lacks_erased: names.lacks_erased,
+                })
+            };
             schema.type_mut(table).names = of_type.nodes.names().map(unread).transpose()?;
             let groups = Vec::from_iter(of_type.sources().flat_map(Source::groups));
             let has_x = groups.iter().any(|it| it.name == Group::DEFAULT && it.row_bytes() > 0);

@@ -45,7 +45,9 @@ pub enum Shortage {
         most: u64,
     },
     /// A replica applies an epoch's removals at once, and other writes wait meanwhile.
-    #[error("its removals take {0} entries of one partition's lists, where {MOST_REMOVED} may go at once: split the write")]
+    #[error(
+        "its removals take {0} entries of one partition's lists, where {MOST_REMOVED} may go at once: split the write"
+    )]
     TooManyRemoved(u64),
 }
 

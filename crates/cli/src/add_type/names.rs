@@ -22,7 +22,8 @@ pub fn import(addresses: &str, (name, schema): (&str, &Schema), width: u32) -> R
     if shoal_import::survey(addresses, &options, &Silent)?.committed {
         return Ok(());
     }
-    let table = NameTable { digest: schema.graph.0, width: width.next_multiple_of(4), lacks_erased: false };
+    let table =
+        NameTable { digest: schema.graph.0, width: width.next_multiple_of(4), lacks_erased: false };
     let empty = EmptyTable { table, partitions: schema.partitions };
     shoal_import::install(addresses, &empty, &options, &Silent)
         .context("the graph's table of string ids could not be made")

@@ -376,7 +376,9 @@ fn write(
     });
     if let Some(prefix) = names.as_ref().and_then(Strings::nameless_prefix) {
         if has_nameless {
-            eprintln!("warning: some nodes have no string id. Each is exported as {prefix:?} and its integer");
+            eprintln!(
+                "warning: some nodes have no string id. Each is exported as {prefix:?} and its integer"
+            );
         }
         // An earlier release would take such a holder of a hash for a string, and give the next another id.
         if about["colliding_ids"].to_string().contains(prefix) {

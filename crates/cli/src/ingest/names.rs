@@ -12,7 +12,7 @@
 //! A string may be erased between its look-up and its record's write. That record is then written as any later one would be,
 //! and creates the node anew. So the latest strings of standard input are kept, and files are read again.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
@@ -89,6 +89,10 @@ pub struct Registrar {
     /// It is `None` for files.
     recent: Option<Mutex<Recent>>,
     is_writing: AtomicBool,
+    /// Whether the table knows which strings were erased. Otherwise none is stored ahead of its record.
+    knows_erased: bool,
+    /// The strings of the last stand-ins to be replaced that have not been stored, by the ids that they would get.
+    unstored: Mutex<HashMap<i64, String>>,
 }
 
 /// The strings of the stand-ins. Sorting reads whole files ahead, so they are kept in a scratch file, each
@@ -168,6 +172,8 @@ impl Registrar {
             stand_ins,
             recent,
             is_writing,
+            knows_erased: named.names.is_some_and(|it| !it.lacks_erased),
+            unstored: Mutex::default(),
         }))
     }
 
@@ -178,7 +184,7 @@ impl Registrar {
         if self.removes {
             return Ok(patiently(self.patience, || self.names.ids_to_be(names, &call))?);
         }
-        let ids = match self.is_writing.load(Relaxed) {
+        let ids = match self.is_writing.load(Relaxed) && self.knows_erased {
             true => {
                 let id = |found| if let Found::Id(id) = found { Some(id) } else { None };
                 self.names
@@ -225,13 +231,34 @@ impl Registrar {
         let ids = Vec::from_iter(created.map(|it| *it.1));
         let strings =
             Option::<Vec<_>>::from_iter(ids.iter().map(|&it| self.recent.as_ref()?.lock().get(it)));
-        let strings = strings.ok_or(Forgotten)?;
+        self.store_again(&ids, &strings.ok_or(Forgotten)?)
+    }
+
+    fn store_again(&self, ids: &[i64], strings: &[String]) -> anyhow::Result<()> {
         let (names, call) = (Vec::from_iter(strings.iter().map(String::as_str)), Call::default());
         let _feeding = self.client.feeding(Some(&self.feed));
         let given = patiently(self.patience, || {
             self.names.catch_up(&call).and_then(|_| self.names.register(&names, &call))
         })?;
         Ok((given == ids).then_some(()).ok_or(Forgotten)?)
+    }
+
+    /// Stores the erased strings of the nodes that some records may create, as far as those were known to be erased when their
+    /// stand-ins were replaced. Returns whether there were any.
+    pub fn revive_known<'a>(
+        &self,
+        records: impl Iterator<Item = &'a mut Record>,
+    ) -> anyhow::Result<bool> {
+        let mentions = records.flat_map(|it| {
+            it.creations(self.strings, self.create_missing).zip(it.strings(self.strings))
+        });
+        let known =
+            mentions.filter(|it| it.0).filter_map(|it| self.unstored.lock().remove_entry(it.1));
+        let (ids, strings): (Vec<_>, Vec<_>) = known.unzip();
+        if !ids.is_empty() {
+            self.store_again(&ids, &strings)?;
+        }
+        Ok(!ids.is_empty())
     }
 
     /// Says that the records which are in the graph have been passed over.
@@ -270,25 +297,21 @@ impl Registrar {
         let strings = strings.collect::<io::Result<Vec<_>>>()?;
         let names = Vec::from_iter(strings.iter().map(String::as_str));
         let _feeding = self.client.feeding(Some(&self.feed));
-        let ids = patiently(self.patience, || {
+        let found = patiently(self.patience, || {
             if are_written {
-                let found = self.names.find(&names, &Call::default())?.into_iter();
-                return Ok(found.map(|(Found::Id(id) | Found::Free(id))| id).collect());
+                return self.names.find(&names, &Call::default());
             }
             let created =
                 Vec::from_iter(names.iter().zip(&creations).filter(|it| *it.1).map(|it| *it.0));
-            let found = self
-                .names
-                .register(&created, &Call::default())
-                .and_then(|_| self.names.register_unless_erased(&names, &Call::default()));
-            let ids = found.map(|all| {
-                Vec::from_iter(all.into_iter().map(|(Found::Id(id) | Found::Free(id))| id))
-            });
-            if ids.as_ref().is_err_and(|error| error.full().is_some()) {
+            let stored = self.names.register_unless_erased(&created, &Call::default());
+            if stored.as_ref().is_err_and(|error| error.full().is_some()) {
                 self.client.note_refusal(Some(&self.feed), next.iter());
             }
-            ids
+            stored.and_then(|_| self.names.find_surely(&names, &Call::default()))
         })?;
+        let unstored = found.iter().zip(&names).filter(|it| it.0.is_free());
+        *self.unstored.lock() = unstored.map(|(it, name)| (it.id(), (*name).to_owned())).collect();
+        let ids = Vec::from_iter(found.iter().map(Found::id));
         self.remember(&ids, &names);
         places.into_iter().zip(ids).for_each(|(place, id)| *place = id);
         Ok(())
@@ -298,7 +321,11 @@ impl Registrar {
     pub fn explain(&self, error: Error) -> anyhow::Error {
         match error {
             Error::UnknownNode { .. } | Error::InvalidArgument(_) => {
-                anyhow::Error::msg(self.names.put_names_in(&error.to_string(), &Call::default()))
+                let message = self.names.put_names_in(&error.to_string(), &Call::default());
+                let put = |text: String, (id, name): (&i64, _)| {
+                    text.replace(&id.to_string(), &format!("{name:?}"))
+                };
+                anyhow::Error::msg(self.unstored.lock().iter().fold(message, put))
             }
             _ => error.into(),
         }

@@ -244,6 +244,12 @@ impl Backlog {
         next.map_or(Ok(()), |(registrar, record)| registrar.revive(record))
     }
 
+    /// The same for so many records, and the strings that were erased before those were read. Returns whether there were any.
+    pub fn revive_known(&mut self, records: usize) -> Result<bool> {
+        let next = self.held.iter_mut().take(records);
+        self.registrar.as_ref().map_or(Ok(false), |it| it.revive_known(next))
+    }
+
     /// The progress of a write without records.
     pub fn unmoved(&self) -> Progress {
         self.as_saved(self.passed)

@@ -108,6 +108,10 @@ impl Writer<'_> {
                     feed.discard(other, &present)?;
                 }
                 (progress, saved, failing_since, rules.clock) = (found, present, None, None);
+            } else if error == Error::unnamed()
+                && backlog.revive_known(batch.records()).with_context(unwritten)?
+            {
+                // The catalog has found nothing else wrong with this write, so it is sent again.
             } else if is_refused && batch.records() > 1 {
                 // Try again with half as many records. The ingest stops only when a record is refused
                 // on its own, and by then all the records before that one have been written.

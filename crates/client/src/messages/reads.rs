@@ -249,7 +249,8 @@ impl Client {
             }
             let (mut answer, missing) =
                 outcome.map_err(|it| self.with_strings(it, &lists, deadline))?;
-            let (answered, has_node) = (Instant::now(), |at: &mut usize| missing.get(*at) != Some(&true));
+            let (answered, has_node) =
+                (Instant::now(), |at: &mut usize| missing.get(*at) != Some(&true));
             let doubtful = Vec::from_iter(guesses.extract_if(.., has_node));
             if doubtful.is_empty() {
                 return Ok(answer);

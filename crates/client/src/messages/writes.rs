@@ -109,7 +109,8 @@ pub async fn write_with_strings<C: Carrier>(
     for _ in 0..TRIES {
         let Numbers { ids, refusal } = found?;
         if let Some(refusal) = refusal {
-            let repeat = if may_repeat { carrier.send(with(ids, true)).await } else { Err(refusal.clone()) };
+            let repeat =
+                if may_repeat { carrier.send(with(ids, true)).await } else { Err(refusal.clone()) };
             return repeat.map_err(|it| if it == Error::not_a_repeat() { refusal } else { it });
         }
         match carrier.send(with(ids, false)).await {
@@ -117,7 +118,9 @@ pub async fn write_with_strings<C: Carrier>(
             answer => return answer,
         }
     }
-    Err(Error::unavailable("nothing was written: a string id was erased meanwhile: send the write again"))
+    Err(Error::unavailable(
+        "nothing was written: a string id was erased meanwhile: send the write again",
+    ))
 }
 
 /// Each list's type, integers and strings.
@@ -147,7 +150,8 @@ impl Client {
     fn number(&self, lists: &[List], revives: bool, call: &Call) -> Result<Numbers, Error> {
         let deadline = self.deadline(call);
         let used = || lists.iter().filter(|it| !(it.ids.is_empty() && it.names.is_empty()));
-        let has_types = |it: &shoal_types::Schema| used().all(|list| it.type_named(&list.node_type).is_ok());
+        let has_types =
+            |it: &shoal_types::Schema| used().all(|list| it.type_named(&list.node_type).is_ok());
         let schema = &self.schema_that(has_types, deadline)?;
         let of = |it: &List| type_of(schema, &it.node_type, &it.ids, &it.names);
         let types: Vec<_> = used().map(of).try_collect()?;
@@ -158,7 +162,8 @@ impl Client {
         let (table, mut refusal) = (self.table_of_names(deadline)?, None);
 
         // A read may lag, but a write is refused only for what the catalog lacks too.
-        for (list, of) in named.iter().filter(|it| it.0.used != Use::Needs && !it.0.ids.is_empty()) {
+        for (list, of) in named.iter().filter(|it| it.0.used != Use::Needs && !it.0.ids.is_empty())
+        {
             let mut names = table.names_if_any(&list.ids, &deadline.rest())?;
             if names.contains(&None) {
                 table.catch_up(&deadline.rest())?;
@@ -182,13 +187,18 @@ impl Client {
             (None, false) => table.register_unless_erased(&strings(true), &deadline.rest())?,
             (None, true) => {
                 table.catch_up(&deadline.rest())?;
-                table.register(&strings(true), &deadline.rest())?.into_iter().map(Found::Id).collect()
+                table
+                    .register(&strings(true), &deadline.rest())?
+                    .into_iter()
+                    .map(Found::Id)
+                    .collect()
             }
         };
         let others = table.find_surely(&strings(false), &deadline.rest())?;
 
         // An erased string that one list may create can be another's end.
-        let unstored = foldhash::HashSet::from_iter(created.iter().filter(|it| it.is_free()).map(Found::id));
+        let unstored =
+            foldhash::HashSet::from_iter(created.iter().filter(|it| it.is_free()).map(Found::id));
         let (mut found, mut ids) = ([&others[..], &created[..]], Vec::new());
         for list in lists {
             let all = &mut found[usize::from(list.used == Use::MayCreate)];

@@ -101,8 +101,11 @@ impl From<Timed> for shoal_types::Timed {
 
 impl From<Schema> for shoal_types::Schema {
     fn from(old: Schema) -> Self {
-        let names =
-            old.names.map(|(digest, width)| shoal_types::names::NameTable { digest, width, lacks_erased: false });
+        let names = old.names.map(|(digest, width)| shoal_types::names::NameTable {
+            digest,
+            width,
+            lacks_erased: false,
+        });
         let plain = Self::plain(old.graph, old.partitions, old.dim, old.dtype.into());
         Self { communities: old.communities, timed: old.timed.map(Into::into), ..plain }
             .with_node_type(|it| (it.imported_nodes, it.names) = (old.imported_nodes, names))

@@ -224,7 +224,9 @@ impl Archive {
     /// Checks all that it has in memory.
     pub fn scrub_memory(&self) -> Result<(), Damage> {
         self.files.all().try_for_each(|file| file.check_index())?;
-        self.unsaved.iter().try_for_each(|(&(key, _), unsaved)| self.checked(key, unsaved).map(drop))
+        self.unsaved
+            .iter()
+            .try_for_each(|(&(key, _), unsaved)| self.checked(key, unsaved).map(drop))
     }
 
     fn checked(&self, key: u64, unsaved: &Unsaved) -> Result<Entry<Vec<u8>>, Damage> {

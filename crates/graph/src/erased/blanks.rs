@@ -42,7 +42,8 @@ impl Blanks<'_> {
     ) -> Option<waitlist::Changes> {
         let is_erased = |slot, neighbor| {
             self.is_lean()
-                && (handle_of(slot).is_none_or(|it| self.owners.has(it)) || self.neighbors.has(neighbor))
+                && (handle_of(slot).is_none_or(|it| self.owners.has(it))
+                    || self.neighbors.has(neighbor))
         };
         Entry::blanked(dates, is_erased)
     }

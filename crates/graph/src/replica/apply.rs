@@ -90,11 +90,7 @@ impl Replica {
             floor,
             &mut record,
         )?;
-        record.erased = erasure.filter(|it| it.is_last).map(|it| erased::Changes {
-            table: it.table,
-            nodes: it.nodes.clone(),
-            ids: it.ids.clone(),
-        });
+        record.erased = erasure.filter(|it| it.is_last).map(erased::Changes::from);
         let relations = state.lists.iter().zip(&mut applier.lists).zip(dates).zip(merging);
         for (((lists, (appender, _)), dates), merging) in relations {
             let held = (&state.times[lists.of_type], state.timeline().last().clock);

@@ -218,7 +218,8 @@ impl Entry {
         let blank = |item: &Item| {
             let Self { slot, neighbor, time, position } = Self::of(item);
             let (position, other) = (position?, Handle(u64::MAX - position?));
-            (neighbor != other && are_erased(slot, neighbor)).then(|| Self::item(slot, time, other, position))
+            (neighbor != other && are_erased(slot, neighbor))
+                .then(|| Self::item(slot, time, other, position))
         };
         let mut new = old.items.iter().any(|it| blank(it).is_some()).then(|| old.clone())?;
         for item in &mut new.items {

@@ -36,9 +36,11 @@ impl View {
         let Some(of_type) = state.schema.type_index(table) else { return Ok(ageless) };
         let when = state.nodes[of_type].when(state.applied, &state.schema);
         let own = Self { when, of_type, ..Self::for_erasing(state.clone()) };
-        let relations = state.schema.relations.iter().filter(|it| it.is_untimed && it.source == table);
+        let relations =
+            state.schema.relations.iter().filter(|it| it.is_untimed && it.source == table);
         // The nodes' own lists have the same edges, unless the relation is directed and has no reverse.
-        let mirrors = Vec::from_iter(relations.map(|it| state.lists_index(mirror_of(it, &state.schema)?)));
+        let mirrors =
+            Vec::from_iter(relations.map(|it| state.lists_index(mirror_of(it, &state.schema)?)));
         for (node, slot) in nodes.iter().filter_map(|&it| Some((it, own.living_slot(it)?))) {
             let (created, mut earlier) = (own.created_at(slot), 0);
             for mirror in mirrors.iter().filter(|_| created > Time::MIN) {

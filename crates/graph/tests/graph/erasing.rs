@@ -152,7 +152,8 @@ impl Life {
             ids,
             traced,
             entries: 0,
-            is_lean: self.is_lean, ageless: Vec::new(),
+            is_lean: self.is_lean,
+            ageless: Vec::new(),
         };
         self.apply(Part { erasure: Some(erasure), ..Part::default() });
         self.is_erased = is_last;

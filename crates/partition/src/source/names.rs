@@ -40,7 +40,8 @@ impl Names {
     ) -> Self {
         let (mut taken, mut reserved) = (HashSet::default(), HashMap::default());
         for name in first {
-            let nameless = nameless_prefix.as_ref().and_then(|it| name.strip_prefix(it)?.parse().ok());
+            let nameless =
+                nameless_prefix.as_ref().and_then(|it| name.strip_prefix(it)?.parse().ok());
             if let Some(id) = nameless {
                 taken.insert(id);
                 continue;

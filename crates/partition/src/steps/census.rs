@@ -66,7 +66,10 @@ impl Census {
         let (count, digest) =
             all.fold((0, 0u64), |sum, it| (sum.0 + it.0, sum.1.wrapping_add(it.1)));
         names.set_displaced(displaced.into_iter().map(|(id, name)| (name, id)));
-        Ok(Self { names: Some((NameTable { digest, width, lacks_erased: names.lacks_erased }, count)), implied })
+        Ok(Self {
+            names: Some((NameTable { digest, width, lacks_erased: names.lacks_erased }, count)),
+            implied,
+        })
     }
 }
 

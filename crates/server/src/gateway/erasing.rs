@@ -271,15 +271,28 @@ impl Gateway {
     }
 
     /// See [`Erasure::ageless`]. No later write changes that, since it can only create a node sooner.
-    async fn ageless(&self, schema: &Schema, step: &Erasure, deadline: Instant) -> Result<Vec<Handle>, Error> {
-        let (table, at_least, mut by_partition) = (step.table, step.traced, BTreeMap::<_, Vec<_>>::new());
+    async fn ageless(
+        &self,
+        schema: &Schema,
+        step: &Erasure,
+        deadline: Instant,
+    ) -> Result<Vec<Handle>, Error> {
+        let (table, at_least, mut by_partition) =
+            (step.table, step.traced, BTreeMap::<_, Vec<_>>::new());
         // A relation without times may be added later, but cannot have these nodes' edges.
-        let matters = step.is_lean && schema.relations.iter().any(|it| it.is_untimed && it.source == table);
+        let matters =
+            step.is_lean && schema.relations.iter().any(|it| it.is_untimed && it.source == table);
         for &node in step.nodes.iter().filter(|_| matters) {
             by_partition.entry(schema.owners().of(node)).or_default().push(node);
         }
-        let ask = |(partition, nodes)| self.ask_any(schema, partition, Ageless { partition, table, nodes, at_least }, deadline);
-        let answers: Vec<_> = stream::iter(by_partition).map(ask).buffer_unordered(4 * TOGETHER).try_collect().await?;
+        let ask = |(partition, nodes)| {
+            self.ask_any(schema, partition, Ageless { partition, table, nodes, at_least }, deadline)
+        };
+        let answers: Vec<_> = stream::iter(by_partition)
+            .map(ask)
+            .buffer_unordered(4 * TOGETHER)
+            .try_collect()
+            .await?;
         Ok(Vec::from_iter(BTreeSet::from_iter(answers.into_iter().flatten())))
     }
 

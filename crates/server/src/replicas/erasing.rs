@@ -75,7 +75,8 @@ impl Replicas {
     pub(super) async fn ageless(&self, question: Ageless) -> Option<Vec<Handle>> {
         let Ageless { partition, table, nodes, at_least } = question;
         let are_dated = self.ports.state().layout.dated_from <= Epoch::IMPORT;
-        self.read_newest(partition, at_least, move |it| it.ageless((table, &nodes), are_dated)).await
+        self.read_newest(partition, at_least, move |it| it.ageless((table, &nodes), are_dated))
+            .await
     }
 
     async fn read_newest<T: Send + 'static>(

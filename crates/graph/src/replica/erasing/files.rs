@@ -153,7 +153,9 @@ impl Replica {
             schema: &own,
             blanks,
             before: if schema.drops_idle() { readable.at_oldest } else { Time::MIN },
-            pinned: pinned.map(|(&pin, &start)| (pin, start..=order.timeline().at(pin).clock)).collect(),
+            pinned: pinned
+                .map(|(&pin, &start)| (pin, start..=order.timeline().at(pin).clock))
+                .collect(),
         };
         let (nodes, epoch) = (&order.nodes[of_type], order.epoch);
         let Some(new) =
@@ -223,15 +225,22 @@ impl Replica {
                 );
                 let blanks = blanks(&order.times, (relation, schema), &layout.kept);
                 if let Some(new) =
-                    blanks.apply(&lists.ahead, unread.filter(|_| blanks.is_lean()), |slot| nodes.handle_since(slot, epoch))
+                    blanks.apply(&lists.ahead, unread.filter(|_| blanks.is_lean()), |slot| {
+                        nodes.handle_since(slot, epoch)
+                    })
                 {
                     (lists.ahead, has_changed) = (new.into(), true);
                 }
             }
             for (table, dates) in record.waiting.iter_mut() {
                 let Some(relation) = schema.relation_of(table) else { continue };
-                let (blanks, nodes) = (blanks(&order.times, (relation, schema), &layout.kept), &order.nodes[of_type(table)?]);
-                if let Some(new) = blanks.apply_to_dates(dates, |slot| nodes.handle_since(slot, epoch)) {
+                let (blanks, nodes) = (
+                    blanks(&order.times, (relation, schema), &layout.kept),
+                    &order.nodes[of_type(table)?],
+                );
+                if let Some(new) =
+                    blanks.apply_to_dates(dates, |slot| nodes.handle_since(slot, epoch))
+                {
                     (*dates, has_changed) = (new.into(), true);
                 }
             }

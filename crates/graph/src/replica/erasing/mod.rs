@@ -26,7 +26,12 @@ pub(super) fn blanks<'a>(
     let of = |table| &*times[schema.type_index(table).expect("the schema has been checked")].erased;
     let known_after = if relation.is_untimed { kept.first_from(Epoch(0)) } else { NEVER };
     let has_self_loops = relation.source == relation.target;
-    Blanks { owners: of(relation.target), neighbors: of(relation.source), known_after, has_self_loops }
+    Blanks {
+        owners: of(relation.target),
+        neighbors: of(relation.source),
+        known_after,
+        has_self_loops,
+    }
 }
 
 /// Adds an epoch's erasure to the tables of each type, and blanks what waits there for the clock. So nothing that a
@@ -53,7 +58,9 @@ pub(super) fn apply(record: &Record, nodes: &[Nodes], times: &mut [TimeTables], 
             });
         }
         for (_, dates) in times[at].waiting.iter_mut().filter(|it| it.0 == relation.table) {
-            dates.rewrite(|epoch, items| blanks.apply_to_dates(items, |slot| nodes[at].handle_since(slot, epoch)));
+            dates.rewrite(|epoch, items| {
+                blanks.apply_to_dates(items, |slot| nodes[at].handle_since(slot, epoch))
+            });
         }
         let is_new = |table, id| table == new.table && new.ids.binary_search(&id).is_ok();
         for (_, removed) in times[at].removed.iter_mut().filter(|it| it.0 == relation.table) {

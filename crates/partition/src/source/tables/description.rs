@@ -49,6 +49,9 @@ pub(super) struct Description {
     pub colliding_ids: Vec<String>,
     /// What stands before the integer id of a node that has no string, in place of one.
     pub nameless_prefix: Option<String>,
+    /// Whether the graph had erased string ids.
+    #[serde(default)]
+    pub had_erased_strings: bool,
     /// The columns that the values of `x` came from, and those of `edge_attr`, if the graph knew them.
     #[serde(default)]
     pub feature_columns: Vec<Column>,
@@ -107,8 +110,24 @@ impl Description {
 
     /// Only what it says of the graph as a whole.
     pub fn without_tables(self) -> Self {
-        let Self { clock, last_row_ahead, time, colliding_ids, nameless_prefix, .. } = self;
-        Self { clock, last_row_ahead, time, colliding_ids, nameless_prefix, ..Self::default() }
+        let Self {
+            clock,
+            last_row_ahead,
+            time,
+            colliding_ids,
+            nameless_prefix,
+            had_erased_strings,
+            ..
+        } = self;
+        Self {
+            clock,
+            last_row_ahead,
+            time,
+            colliding_ids,
+            nameless_prefix,
+            had_erased_strings,
+            ..Self::default()
+        }
     }
 
     /// One of its times in the unit of the graph that the export is loaded into, which may be another unit.

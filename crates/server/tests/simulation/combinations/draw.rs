@@ -65,7 +65,11 @@ impl Dice {
             })
             .with_node_type(|nodes| {
                 nodes.imported_nodes = imported_nodes;
-                nodes.names = self.chance(15).then_some(NameTable { digest: 1, width: 8, lacks_erased: false });
+                nodes.names = self.chance(15).then_some(NameTable {
+                    digest: 1,
+                    width: 8,
+                    lacks_erased: false,
+                });
             })
     }
 
