@@ -48,7 +48,8 @@ impl Server {
             known.map_or(Ok(()), |mark| client.advance_to_mark(mark))?;
             answer(client, &request, call)
         };
-        samplers.read((&self.address, graph), Terms { priority, deadline, bytes: 0 }, read).await
+        let terms = Terms { priority, deadline, bytes: 0, reply: extensions.get().cloned() };
+        samplers.read((&self.address, graph), terms, read).await
     }
 
     /// The mark of an epoch, if this server knows of it or does in a moment. A read of it then need not ask whether it

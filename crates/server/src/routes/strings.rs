@@ -43,7 +43,7 @@ impl Carrier for Named<'_> {
         work: impl Fn(&Client, &shoal_client::Call) -> Result<T, Error> + Send + Sync + 'static,
     ) -> Result<T, Error> {
         let (priority, deadline) = (self.call.priority, Instant::now() + within);
-        let terms = Terms { priority, deadline, bytes: self.strings * STRING_BYTES };
+        let terms = Terms { priority, deadline, bytes: self.strings * STRING_BYTES, reply: None };
         self.server.started()?.samplers.read((&self.server.address, self.graph), terms, work).await
     }
 

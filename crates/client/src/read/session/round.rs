@@ -8,20 +8,18 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Work};
-use shoal_protocol::{Error, Priority, ServerId, edge_data};
+use shoal_protocol::{Error, ServerId, edge_data};
 use shoal_scheduler::{Action, Stop};
 
 use super::Session;
 use super::call::{Call, wait_for_any};
+use crate::net::INSIST_AFTER;
 use crate::options::Deadline;
 use crate::read::task::{Sink, Task};
 
 /// A round that is waiting both for replies and for a free connection looks for the latter this often, and less
-/// often the more others are waiting.
+/// often the more others are waiting, and the longer it has waited itself.
 const LEASE_TICK: Duration = Duration::from_millis(1);
-/// If a round has waited this long for a free connection, it opens an extra one. A scorer's does so only if none has
-/// come free meanwhile: under overload, each of its many threads would.
-const INSIST_AFTER: Duration = Duration::from_millis(250);
 
 /// A round that lacks a majority asks whether the graph has been restored on other servers. It does so once,
 /// when only the read's time divided by the first of these is left, or the second if that is less. Until
@@ -62,16 +60,14 @@ impl Session<'_> {
         // How long the round has been waiting for a connection since it last got one.
         let mut starved = Duration::ZERO;
         let mut has_looked_beyond = false;
-        let is_scorer = self.cluster.options.priority == Priority::High;
         let last_part = (self.allowed / SUSPECT_RESTORE_WITH.0).min(SUSPECT_RESTORE_WITH.1);
         let mut may_suspect = true;
+        let mut has_stepped_aside = false;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacking) = (connections.leases_ended(), Vec::new());
             let mut take_connection = |server| {
-                let insists = starved > INSIST_AFTER
-                    && !(is_scorer && connections.has_turned_over(server, INSIST_AFTER));
-                let lease = connections.lease(server, insists);
+                let lease = connections.lease(server, starved > INSIST_AFTER);
                 lacking.extend(lease.is_none().then_some(server));
                 lease.map(|lease| leases.push_back(lease)).is_some()
             };
@@ -89,7 +85,7 @@ impl Session<'_> {
                 }
                 Action::Cancel(server) => {
                     let at = calls.iter().position(|call| call.lease.server == server);
-                    at.into_iter().for_each(|at| self.cancel(calls.swap_remove(at)));
+                    at.into_iter().for_each(|at| self.cancel(calls.swap_remove(at), task));
                 }
                 Action::Wait(_)
                     if !has_looked_beyond && self.cluster.look_beyond(&self.map, self.deadline) =>
@@ -99,17 +95,17 @@ impl Session<'_> {
                 Action::Wait(_)
                     if may_suspect
                         && self.deadline.left() <= last_part
-                        && self.cluster.lacks_a_majority(&self.map) =>
+                        && self.has_checked_for_restore() =>
                 {
                     may_suspect = false;
-                    if let Err(error) = self.cluster.check_not_restored(&self.map, self.deadline) {
-                        self.read.round().fail(error);
-                    }
+                }
+                Action::Wait(_) if !has_stepped_aside && self.steps_aside() => {
+                    has_stepped_aside = true
                 }
                 Action::Wait(timeout) => {
                     let lacks_connection = !lacking.is_empty();
                     let lacking = lacks_connection.then_some((leases_ended, lacking));
-                    let (ready, waited) = self.wait(&mut calls, lacking, timeout);
+                    let (ready, waited) = self.wait(&mut calls, lacking, starved, timeout);
                     starved += if lacks_connection { waited } else { Duration::ZERO };
                     for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
                         match self.receive(&mut calls[at], task, sink) {
@@ -129,6 +125,26 @@ impl Session<'_> {
         }
     }
 
+    /// Says whether the round needs a lost partition. If so, the read steps aside for others, which may end the round.
+    fn steps_aside(&mut self) -> bool {
+        let vigils = &self.process.admission.vigils;
+        let suspects = vigils.suspects();
+        let Some(lost) = self.schedule(|read, cx| read.round().lost_partition(&suspects, cx))
+        else {
+            return false;
+        };
+        vigils.suspect(lost);
+        if self.step_aside.is_some_and(|goes_on| !goes_on(lost)) {
+            self.schedule(|read, cx| read.round().give_up_on(lost, cx));
+        }
+        true
+    }
+
+    fn has_checked_for_restore(&mut self) -> bool {
+        let outcome = self.cluster.check_not_restored(&self.map, self.deadline);
+        outcome.map(|it| it.map_err(|error| self.read.round().fail(error))).is_some()
+    }
+
     /// Waits until some calls can make progress, and returns them and the time waited. If the round
     /// is waiting for a connection, `lacking` has the pool's count of ended leases from before it asked for
     /// one, and the servers.
@@ -136,6 +152,7 @@ impl Session<'_> {
         &mut self,
         calls: &mut [Call],
         lacking: Option<(u64, Vec<ServerId>)>,
+        starved: Duration,
         timeout: Duration,
     ) -> (Vec<bool>, Duration) {
         let (before, mut timeout) = (Instant::now(), timeout.min(Deadline::TICK));
@@ -145,7 +162,8 @@ impl Session<'_> {
                 Vec::new()
             }
             _ => {
-                let tick = |_| LEASE_TICK * (1 + self.process.connections.crowd() / 2);
+                let tick =
+                    |_| LEASE_TICK * (1 + self.process.connections.crowd() / 2) + starved / 8;
                 timeout = lacking.map(tick).map_or(timeout, |tick| timeout.min(tick));
                 wait_for_any(calls, timeout)
             }
