@@ -48,7 +48,7 @@ impl Carrier for Blocking<'_> {
         within: Duration,
         work: impl Fn(&Client, &Call) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        work(self.client, &self.deadline.within(within).rest())
+        work(self.client, &Call { timeout: Some(within), ..self.deadline.rest() })
     }
 
     async fn send(&self, write: proto::WriteRequest) -> Result<Ack, Error> {

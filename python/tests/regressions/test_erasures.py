@@ -293,9 +293,10 @@ def test_an_idle_nodes_edge_goes_although_a_pin_has_its_time(servers):
 
     graph.snapshot().pin("run")
     graph.write(src=[7], dst=[2], time=[10], edge_attr=own, create_missing=True)
-    pay(30, many)
+    for day in 30, 60:
+        pay(day, many)
     eventually(lambda: holders("segment"))
-    for day in range(60, 300, 30):
+    for day in range(90, 300, 30):
         pay(day, many)
     # Other erasures make the server save its nodes, and so forget the idle one.
     for day in 301, 302:

@@ -6,7 +6,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
-import numpy as np
 import pytest
 
 import shoal
@@ -144,7 +143,7 @@ def test_a_string_whose_writer_never_creates_its_node_is_erased_again(servers, c
     edge = {"src": [jane], "dst": [shop], "create_missing": True, "ids_have_names": True}
     with pytest.raises(grpc.RpcError, match="give the strings again"):
         call(cluster.address, "Write", key="first", **edge)
-    row = np.frombuffer(JANE.encode().ljust(64, b"\xff"), np.uint8).tobytes()
+    row = JANE.encode().ljust(64, b"\xff")
     store = {"ids": [jane], "x": row, "keep_rows": True, "ids_have_names": True}
     call(cluster.address, "Write", {"shoal-graph-name": ".default"}, key="string", **store)
     assert holders(cluster, JANE.encode())
