@@ -162,7 +162,7 @@ def test_an_erasure_that_a_swap_overtakes_says_so(servers):
     with ThreadPoolExecutor() as pool:
         erasing = pool.submit(graph.erase, [1], wait=False)
         with suppress(TimeoutError):
-            erasing.result(3)
+            erasing.result(5)
         cluster.must("swap", "default", "copy")
         with pytest.raises(shoal.InvalidArgument, match="swapped out during the call"):
             erasing.result()
@@ -226,8 +226,9 @@ def test_an_export_fails_if_an_erasure_ends_after_its_last_read(servers):
     graph, out = imported(cluster, None, edges, time="t"), cluster.folder / "export"
     words = [BIN / "shoal", "export", "--cluster", cluster.address, "--out", out, "--jobs", "1"]
     with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as export:
-        while export.poll() is None and not any(out.glob("**/edges/*.parquet")):
-            time.sleep(0.001)
+        with suppress(FileNotFoundError):
+            while export.poll() is None and not any(out.glob("**/edges/*.parquet")):
+                time.sleep(0.001)
         export.send_signal(signal.SIGSTOP)
         try:
             is_early = not any(out.glob("**/export.json"))

@@ -156,7 +156,7 @@ impl Client {
         let of = |it: &List| type_of(schema, &it.node_type, &it.ids, &it.names);
         let types: Vec<_> = used().map(of).try_collect()?;
         let named = Vec::from_iter(used().zip(types).filter(|it| it.1.names.is_some()));
-        if named.is_empty() {
+        if named.iter().all(|it| it.0.used == Use::Needs && it.0.names.is_empty()) {
             return Ok(Numbers { ids: Vec::new(), refusal: None });
         }
         let (table, mut refusal) = (self.table_of_names(deadline)?, None);

@@ -21,9 +21,12 @@ use crate::{Cost, Erasure, ReadError, Repeats, Replica, Time, View};
 const REMEMBERED: (usize, u64) = (1024, 1 << 15);
 
 /// The prices of recent parts, so that their lists are not gone through again just before they are applied. Each has the
-/// part's hash, what had been logged, and the result of [`Replica::further_removed`].
+/// part's hash, and what had been logged.
 #[derive(Default)]
-pub(in crate::replica) struct Counted(Mutex<VecDeque<(u128, u64, (Cost, u64))>>);
+pub(in crate::replica) struct Counted(Mutex<VecDeque<(u128, u64, Price)>>);
+
+/// What a part costs, and the result of [`Replica::further_removed`].
+type Price = (Cost, u64);
 
 impl Counted {
     /// What the stored entries cost that an encoded part takes. It blocks if that [may remove many](Part::may_remove_many).
@@ -31,7 +34,7 @@ impl Counted {
         self.count(state, bytes).0
     }
 
-    fn count(&self, state: &Arc<State>, bytes: &[u8]) -> (Cost, u64) {
+    fn count(&self, state: &Arc<State>, bytes: &[u8]) -> Price {
         if !Part::may_remove_many(bytes) {
             return Default::default();
         }
@@ -84,7 +87,7 @@ fn of_erasure(state: &Arc<State>, erasure: &Erasure) -> Cost {
     Removed::MATCH_COST * entries + Cost::new(0, copies, 0)
 }
 
-fn of_removals(state: &Arc<State>, part: &Part) -> (Cost, u64) {
+fn of_removals(state: &Arc<State>, part: &Part) -> Price {
     let (mut all, mut named) = (0, 0);
     let costs = state.lists.iter().enumerate().filter_map(|(at, lists)| {
         let removals = &part.lists.get(lists.table())?.removals;
