@@ -1,5 +1,6 @@
 //! What the [clock](crate::clock) has to say to a commit: whether its times are valid, and whether it must wait.
 
+use shoal_protocol::version::Level;
 use shoal_types::dating::Dating;
 use shoal_types::{Group, Schema, Time};
 
@@ -10,6 +11,9 @@ use crate::{Commit, Refusal, WriteTimes};
 
 const NO_TIME_YET: &str = "nothing was written: this graph has not been given any time yet, so with --drop-idle the \
                            first would make these rows idle: give them a row_time";
+
+/// A removal that waits for the clock counts as an edge, and takes about this much more.
+const REMOVAL_BYTES: u64 = 160;
 
 /// A write that the clock has let through.
 #[derive(Default)]
@@ -52,7 +56,11 @@ impl Catalog {
             return Ok(Admitted::default());
         };
         let (layout, partitions) = (&self.state.layout, schema.partitions);
-        let room = if commit.has_own_room { Room::Scoring } else { Room::Common };
+        let room = match commit.has_own_room {
+            true if layout.has(Level::ROOM_AHEAD) => Room::Apart,
+            true => Room::Scoring,
+            false => Room::Common,
+        };
         let (uses_14, memory) = (layout.uses(14), layout.least_memory_bytes());
         if let Some(times) = times {
             clock.check(feed, times, &rules, now)?;
@@ -83,10 +91,14 @@ impl Catalog {
         let mut has_room = bytes == 0 || clock.has_room_for_rows(room, partitions, memory);
         if uses_14 && has_feeds && (times.is_some() || is_undated) {
             let share = memory.map(|it| it / (1 + self.other_graphs_with_feeds));
-            has_room &=
-                share.is_none_or(|it| clock.has_room_for_both(room, edge_bytes(schema), it));
+            let reported = layout.roster().filter_map(|it| it.1.room_ahead).min();
+            has_room &= share
+                .is_none_or(|it| clock.has_room_for_both(room, edge_bytes(schema), it, reported));
             let undated_edges = if is_undated { commit.edges } else { 0 };
             bytes += undated_edges.saturating_mul(edge_bytes(schema));
+            if layout.has(Level::ROOM_AHEAD) {
+                bytes += commit.removals.saturating_mul(REMOVAL_BYTES);
+            }
         }
         let admitted = clock.admit(feed, end, has_room, now);
         // A write without times leaves a copy paused, unless it would then wait for good.
@@ -102,6 +114,9 @@ impl Catalog {
     pub(super) fn note_times(&mut self, commit: &Commit, admitted: Admitted) {
         let (now, Admitted { end, bytes, is_undated, .. }) = (self.moment(), admitted);
         let Some(clock) = &mut self.clock else { return };
+        if commit.has_own_room && self.state.layout.has(Level::ROOM_AHEAD) {
+            clock.note_scored(end, commit.edges.saturating_add(commit.removals), bytes);
+        }
         if bytes > 0 {
             clock.note_rows(end, bytes);
         }
@@ -127,7 +142,7 @@ impl Catalog {
 }
 
 impl Commit {
-    fn feed(&self) -> Option<&str> {
+    pub(super) fn feed(&self) -> Option<&str> {
         self.bookmark.as_ref().map(|it| it.name.as_str())
     }
 }
