@@ -203,10 +203,14 @@ impl Client {
         for list in lists {
             let all = &mut found[usize::from(list.used == Use::MayCreate)];
             let own = all.split_off(..list.names.len()).unwrap_or_default();
-            let unknown = own.iter().filter(|it| it.is_free() && !unstored.contains(&it.id()));
-            let unknown = Vec::from_iter(unknown.map(Found::id).unique());
+            let unknown =
+                own.iter().zip(&list.names).filter(|it| it.0.is_free()).map(|it| (it.0.id(), it.1));
+            let (unknown, names): (Vec<_>, Vec<_>) =
+                unknown.filter(|it| !unstored.contains(&it.0)).unique().unzip();
             if list.used == Use::Needs && !unknown.is_empty() && refusal.is_none() {
-                refusal = Some(Error::unknown(unknown).of_type(schema, of(list)?.table));
+                let (error, mut names) =
+                    (Error::unknown(unknown).of_type(schema, of(list)?.table), names.into_iter());
+                refusal = Some(error.with_names(|_| names.next().cloned()));
             }
             ids.push(own.iter().map(Found::id).collect());
         }
