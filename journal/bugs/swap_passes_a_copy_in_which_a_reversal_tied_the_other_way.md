@@ -10,6 +10,6 @@
 
 **Fix.** None was tried. Letting a removal take another feed's edges of its own time would end the dependence.
 
-**Test.** None yet.
+**Test.** `test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way`, a strict xfail.
 
 **Cost.** None.

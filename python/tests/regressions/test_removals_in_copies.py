@@ -197,3 +197,26 @@ def test_a_feed_that_was_idle_goes_on_however_far_the_clock_has_gone(servers: Ma
         with pytest.raises(shoal.InvalidArgument, match="--max-late"):
             write(feed, time)
     assert [write("stopped", 106).late, write("unstarted", 101).late] == [1, 1]
+
+
+class SwappedError(Exception):
+    """A copy with other edges went into service."""
+
+
+@pytest.mark.xfail(strict=True, raises=SwappedError, reason="a tie goes by the order of commits")
+def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(servers: Make) -> None:
+    cluster = servers(1).up()
+    three_payments(cluster)
+    newest(cluster).set_feeds(["payments", "chargebacks"], idle_after="1h")
+    copy(cluster)
+    records = {
+        "payments": [{"src": 1, "dst": 4, "ts": 5}, {"src": 1, "dst": 5, "ts": 9}],
+        "chargebacks": [chargeback(4, 5), chargeback(3, 9)],
+    }
+    for graph, order in ("default", 1), ("next", -1):
+        for feed in list(records)[::order]:
+            ingest(cluster, graph, feed, *records[feed])
+    before = sorted(newest(cluster).sample([1], [-1]).time.tolist())
+    cluster.command("swap", "default", "next")
+    if sorted(newest(cluster).sample([1], [-1]).time.tolist()) != before:
+        raise SwappedError
