@@ -25,7 +25,7 @@ use tonic::transport::Endpoint;
 
 use crate::access::{SERVER_NAME, Token, ciphers};
 use crate::tls::TlsStream;
-use crate::{Error, Names};
+use crate::{Error, Names, Resends};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,11 +57,17 @@ pub struct Dialer {
     names: Names,
     /// The process that `names` belongs to. After a fork its lock may be held for ever.
     process: u32,
+    resends: Option<Resends>,
 }
 
 impl Default for Dialer {
     fn default() -> Self {
-        Self { credentials: None, names: Names::default(), process: std::process::id() }
+        Self {
+            credentials: None,
+            names: Names::default(),
+            process: std::process::id(),
+            resends: None,
+        }
     }
 }
 
@@ -119,6 +125,11 @@ impl Dialer {
         Ok(Self { credentials, ..Self::default() })
     }
 
+    /// The same dialer, whose gRPC connections are counted in `resends`.
+    pub fn counting(self, resends: Resends) -> Self {
+        Self { resends: Some(resends), ..self }
+    }
+
     /// The token to send on a connection for batches.
     pub fn token(&self) -> Option<&Token> {
         self.credentials.as_ref()?.token.as_ref()
@@ -167,7 +178,12 @@ impl Dialer {
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(32 << 20)
             .max_frame_size((!is_prompt).then_some(1 << 20))
-            .connect_with_connector_lazy(Connector { plain: connector(names), tls, is_prompt });
+            .connect_with_connector_lazy(Connector {
+                plain: connector(names),
+                tls,
+                is_prompt,
+                resends: self.resends.clone(),
+            });
         Ok(Channel { connection, is_prompt, bearer: self.token().map(bearer) })
     }
 }
@@ -184,6 +200,7 @@ fn connector(names: Names) -> HttpConnector<Names> {
 struct Connector {
     plain: HttpConnector<Names>,
     tls: Option<TlsConnector>,
+    resends: Option<Resends>,
     is_prompt: bool,
 }
 
@@ -199,8 +216,10 @@ impl Service<Uri> for Connector {
     fn call(&mut self, address: Uri) -> Self::Future {
         let (connecting, tls, is_prompt) =
             (self.plain.call(address), self.tls.clone(), self.is_prompt);
+        let resends = self.resends.clone();
         Box::pin(async move {
             let stream = connecting.await?.into_inner();
+            resends.inspect(|it| it.watch(&stream));
             if is_prompt {
                 put_first(&stream);
             }
@@ -273,8 +292,12 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         for is_prompt in [true, false] {
             let uri = format!("http://{}", listener.local_addr()?).parse()?;
-            let mut connector =
-                Connector { plain: connector(Names::default()), tls: None, is_prompt };
+            let mut connector = Connector {
+                plain: connector(Names::default()),
+                tls: None,
+                resends: None,
+                is_prompt,
+            };
             let Either::Left(stream) = connector.call(uri).await?.into_inner() else {
                 panic!("TLS")
             };

@@ -21,6 +21,7 @@ mod names;
 pub mod packing;
 pub mod priority;
 pub mod reads;
+mod resends;
 pub mod status;
 pub mod suspension;
 pub mod tls;
@@ -33,6 +34,7 @@ pub use error::{Error, Full, Lack, Resource, TooNew};
 pub use map::{ClusterMap, ServerId, majority};
 pub use names::Names;
 pub use priority::Priority;
+pub use resends::Resends;
 
 /// The gRPC header in which a caller may name the graph that it means, as a decimal number.
 pub const GRAPH_HEADER: &str = "shoal-graph";

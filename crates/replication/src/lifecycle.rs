@@ -5,9 +5,10 @@
 //! new member id, so nothing that its old disk promised is expected of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ServerState, SnapshotPolicy};
+use openraft::{Instant as _, ServerState, SnapshotPolicy};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -152,6 +153,8 @@ async fn stop_raft(member: &Member) {
 async fn supervise(member: &Member, raft: &Raft) {
     let mut receiver = raft.metrics();
     let mut excused_at = Instant::now();
+    // The longest that this task has waited for a thread, since a majority last answered promptly.
+    let mut thread_wait = Duration::ZERO;
     loop {
         let metrics = receiver.borrow_watched().clone();
         if let Err(error) = &metrics.running_state {
@@ -164,14 +167,24 @@ async fn supervise(member: &Member, raft: &Raft) {
         if metrics.state != ServerState::Leader || member.store.is_electing() {
             excused_at = Instant::now();
         } else if excused_at.elapsed() > SILENCE && !report::has_majority(&metrics) {
-            tracing::warn!("no majority has answered for {SILENCE:?}, so this member steps down");
+            let disk_write = member.store.write_time();
+            tracing::warn!(
+                ?thread_wait,
+                ?disk_write,
+                "no majority has answered for {SILENCE:?}, so this member steps down"
+            );
             return;
         }
         track_catch_up(member, raft, &metrics);
         report::running(member, &metrics);
+        if metrics.last_quorum_acked.is_none_or(|at| at.elapsed() < RETRY) {
+            thread_wait = Duration::ZERO;
+        }
+        let due = Instant::now() + RETRY;
         if let Ok(Err(_)) = timeout(RETRY, receiver.changed()).await {
             return sleep(RETRY).await;
         }
+        thread_wait = thread_wait.max(due.elapsed());
     }
 }
 

@@ -43,5 +43,5 @@ pub use health::{Health, Location};
 pub use keepers::{deputies, keepers};
 pub use lag::Lag;
 pub use read::{Burden, Next, Read, Wanted};
-pub use round::{Action, ColdStart, Context, Limits, Round, Stop};
+pub use round::{Action, ColdStart, Context, Limits, Lost, Round, Stop};
 pub use step::Step;

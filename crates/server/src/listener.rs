@@ -21,6 +21,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use shoal_graph::Memory;
 use shoal_protocol::Names;
 use shoal_protocol::frames::MAGIC;
+use shoal_protocol::priority::go_ahead;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{Instant, sleep};
@@ -60,20 +61,23 @@ pub(crate) async fn serve(listener: TcpListener, server: Arc<Server>, keys: Keys
         let routes = crate::routes::of(&server, keys.clone(), address);
         let callers = Arc::new(Callers::new(routes, keys, memory_bytes));
         let strangers = Room::new(Kind::Strangers, memory_bytes);
-        let (second, names, hosts) = (start_door()?, Names::default(), Mutex::default());
+        let (second, names, hosts) = (start_door(false)?, Names::default(), Mutex::default());
         let doors = Arc::new(Doors { server, callers, second, names, hosts });
         let accepting = accept(listener.into_std()?, strangers, doors);
-        AbortOnDropHandle::new(start_door()?.spawn(accepting)).await?
+        AbortOnDropHandle::new(start_door(true)?.spawn(accepting)).await?
     };
     let ended: io::Result<()> = answer.await;
     tracing::error!(?ended, "cannot answer any more");
 }
 
 /// Starts a thread for strangers. It lasts as long as the process, since connections keep the timers
-/// that they got there.
-fn start_door() -> io::Result<Handle> {
+/// that they got there. The one that Raft reconnects through must not starve beside threads that score, and so `is_prompt`.
+fn start_door(is_prompt: bool) -> io::Result<Handle> {
     let runtime: &_ = Box::leak(Box::new(Builder::new_current_thread().enable_all().build()?));
-    let run = || runtime.block_on(std::future::pending::<()>());
+    let run = move || {
+        is_prompt.then(go_ahead);
+        runtime.block_on(std::future::pending::<()>())
+    };
     std::thread::Builder::new().name("shoal-door".into()).spawn(run)?;
     Ok(runtime.handle().clone())
 }

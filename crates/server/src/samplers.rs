@@ -38,6 +38,9 @@ const THREADS: (u64, u64) = (4, 64);
 
 /// A call waits for a thread for at most this long.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
+/// For this long after a call has got no thread, further ones are refused at once unless the queue is short.
+const OVERLOADED_FOR: Duration = Duration::from_secs(1);
+const SHORT_QUEUE: u64 = 64;
 
 pub(crate) struct Samplers {
     mirror: Mirror,
@@ -64,6 +67,9 @@ struct Workers {
     runtime: Runtime,
     /// Calls wait here, where one that is given up leaves nothing behind.
     free: Semaphore,
+    /// The places in a short queue, and when a call last got no thread.
+    short_queue: Semaphore,
+    overloaded: Mutex<Option<Instant>>,
     vigil_places: Arc<Semaphore>,
 }
 
@@ -147,7 +153,18 @@ impl Samplers {
         let workers = self.workers(priority)?;
         // Under overload every call waits for as long as it may. It must then still have the time to be answered.
         let patience = LONGEST_QUEUE.min(deadline.saturating_duration_since(Instant::now()) / 4);
-        let thread = timeout(patience, workers.free.acquire()).await.map_err(|_| busy())?;
+        let place = workers.short_queue.try_acquire();
+        let is_overloaded =
+            workers.overloaded.lock().is_some_and(|it| it.elapsed() < OVERLOADED_FOR);
+        if place.is_err() && is_overloaded {
+            *workers.overloaded.lock() = Some(Instant::now());
+            return Err(busy());
+        }
+        let Ok(thread) = timeout(patience, workers.free.acquire()).await else {
+            *workers.overloaded.lock() = Some(Instant::now());
+            return Err(busy());
+        };
+        drop(place);
         let (answer, answered) = oneshot::channel();
         workers.runtime.spawn_blocking(move || {
             let timeout = Some(deadline.saturating_duration_since(Instant::now()));
@@ -168,8 +185,15 @@ impl Samplers {
             .on_thread_start(move || crate::priority::serve(priority))
             .build()
             .map_err(|_| busy())?;
-        let [free, vigil_places] = [count, count / 2].map(|it| Semaphore::new(it as usize));
-        let workers = Workers { runtime, free, vigil_places: vigil_places.into() };
+        let [free, short_queue, vigil_places] =
+            [count, SHORT_QUEUE, count / 2].map(|it| Semaphore::new(it as usize));
+        let workers = Workers {
+            runtime,
+            free,
+            short_queue,
+            overloaded: None.into(),
+            vigil_places: vigil_places.into(),
+        };
         Ok(none.insert(Box::leak(Box::new(workers))))
     }
 }

@@ -10,22 +10,23 @@ use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
+use shoal_scheduler::Lost;
 use shoal_types::PartitionId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::options::Deadline;
 use crate::process::lock;
 
-/// A partition without a scout is taken to be lost for this long.
+/// A partition is taken to be lost for this long after a read has last found it so.
 const SUSPECTED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Vigils {
-    lost: Mutex<BTreeMap<PartitionId, Lost>>,
+    lost: Mutex<BTreeMap<PartitionId, Suspect>>,
     changed: Condvar,
 }
 
-struct Lost {
+struct Suspect {
     has_scout: bool,
     /// When a read last found it to be lost.
     seen: Instant,
@@ -53,7 +54,7 @@ impl Vigils {
 
     pub fn suspect(&self, partition: PartitionId) {
         let (mut lost, seen) = (lock(&self.lost), Instant::now());
-        lost.entry(partition).or_insert(Lost { has_scout: false, seen }).seen = seen;
+        lost.entry(partition).or_insert(Suspect { has_scout: false, seen }).seen = seen;
     }
 
     /// Makes a `read`, and again whenever a partition for which it has [slept](Vigil::goes_on) may have returned.
@@ -71,7 +72,9 @@ impl Vigils {
             match (vigil.sleeps_for.take(), outcome) {
                 (Some(lost), Err(error)) if vigil.sleep(lost, deadline)? => earlier = Some(error),
                 // A scout that had little time left cannot say what is wrong.
-                (_, Err(error @ Error::Unavailable { .. })) if vigil.is_scout() => {
+                (_, Err(error @ Error::Unavailable { .. }))
+                    if vigil.is_scout() && deadline.passed() =>
+                {
                     return Err(earlier.unwrap_or(error));
                 }
                 (_, outcome) => {
@@ -89,13 +92,13 @@ impl Vigil<'_> {
     }
 
     /// Whether the read, which needs this lost partition, is to go on asking. If not, it must end with an error.
-    pub fn goes_on(&self, partition: PartitionId) -> bool {
+    pub fn goes_on(&self, Lost { partition, is_gone }: Lost) -> bool {
         let mut place = self.place.borrow_mut();
         if let Some(places) = self.places.filter(|_| place.is_none()) {
             let Ok(free) = places.try_acquire() else { return false };
             *place = Some(free);
         }
-        if !self.may_sleep || self.scouts.get() == Some(partition) {
+        if !(self.may_sleep && is_gone) || self.scouts.get() == Some(partition) {
             return true;
         }
         self.stop_scouting(true);
@@ -105,11 +108,12 @@ impl Vigil<'_> {
     }
 
     /// Says whether the read can go on, which it can if it has become the scout, or the partition is not lost any more.
-    fn volunteer(&self, partition: PartitionId, lost: &mut BTreeMap<PartitionId, Lost>) -> bool {
+    fn volunteer(&self, partition: PartitionId, lost: &mut BTreeMap<PartitionId, Suspect>) -> bool {
         let Some(lost) = lost.get_mut(&partition) else { return true };
         let is_first = !std::mem::replace(&mut lost.has_scout, true);
         self.scouts.set(is_first.then_some(partition));
-        is_first
+        // The scout may be waiting for something else by now.
+        is_first || lost.seen.elapsed() >= SUSPECTED_FOR
     }
 
     /// Returns whether the read is to start again. Otherwise its time is up.
@@ -131,7 +135,7 @@ impl Vigil<'_> {
         let mut lost = lock(&self.vigils.lost);
         match has_returned {
             true => lost.remove(&partition),
-            false => lost.insert(partition, Lost { has_scout: false, seen: Instant::now() }),
+            false => lost.insert(partition, Suspect { has_scout: false, seen: Instant::now() }),
         };
         self.vigils.changed.notify_all();
     }
@@ -155,6 +159,7 @@ mod tests {
         let (vigils, lost, tries) = (Vigils::default(), PartitionId(3), AtomicUsize::new(0));
         let (places, options) =
             (Semaphore::new(8), Options { timeout: Duration::MAX, ..Options::default() });
+        let gone = Lost { partition: lost, is_gone: true };
         let read = |work: &dyn Fn(&Vigil) -> bool| {
             vigils.keep(
                 (Some(&places), true),
@@ -163,19 +168,20 @@ mod tests {
             )
         };
         let sleeper = |vigil: &Vigil| {
-            let goes_on = vigils.suspects().is_empty() || vigil.goes_on(lost);
+            let goes_on = vigils.suspects().is_empty() || vigil.goes_on(gone);
             tries.fetch_add(1, SeqCst);
             goes_on
         };
-        vigils.suspect(lost);
+        let seen = Instant::now() + Duration::from_secs(3600);
+        lock(&vigils.lost).insert(lost, Suspect { has_scout: false, seen });
         std::thread::scope(|scope| {
             let scout = |vigil: &Vigil| {
-                assert!(vigil.goes_on(lost));
+                assert!(vigil.goes_on(gone));
                 (0..7).for_each(|_| drop(scope.spawn(|| read(&sleeper).unwrap())));
                 while tries.load(SeqCst) < 7 {
                     std::thread::yield_now();
                 }
-                read(&|vigil| vigil.goes_on(lost)).is_err()
+                read(&|vigil| vigil.goes_on(gone)).is_err()
             };
             read(&scout).unwrap();
         });

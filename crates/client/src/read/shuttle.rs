@@ -44,6 +44,9 @@ const OVERBOOKING: (usize, usize) = (8, 3);
 /// A scorer's next shuttle leaves after the first of these, and the second for each rider of the last, up to the third.
 const SPACING: [Duration; 3] =
     [Duration::from_millis(3), Duration::from_micros(500), Duration::from_millis(6)];
+/// While shuttles may take over a read's timeout divided by the first of these, and over the second, only one is away. It is fuller, and so cheaper for each
+/// rider, and overloaded servers finish it in time.
+const SLOW: (u32, Duration) = (4, Duration::from_millis(250));
 /// How long a driver waits for riders in tests.
 const DAWDLING: Duration = Duration::from_millis(10);
 
@@ -122,7 +125,8 @@ impl State {
     }
 
     fn is_free(&self, now: Instant, manner: Manner) -> bool {
-        self.away.len() < if manner.dawdles { 1 } else { CONNECTIONS_PER_SERVER }
+        let is_slow = self.time.longest() > (manner.timeout / SLOW.0).max(SLOW.1);
+        self.away.len() < if manner.dawdles || is_slow { 1 } else { CONNECTIONS_PER_SERVER }
             || self.time.has_stood_still(self.moved, now)
     }
 }
@@ -132,6 +136,7 @@ struct Manner {
     is_scorer: bool,
     /// Whether a driver always waits for riders, which is only for tests.
     dawdles: bool,
+    timeout: Duration,
 }
 
 /// What the reads on one shuttle have in common.
@@ -205,7 +210,7 @@ impl Shuttles {
         (sample, shape, nodes): (&TypedSample, &Shape, usize),
         wanted: Wanted,
         deadline: &Deadline,
-        manner @ Manner { is_scorer, dawdles }: Manner,
+        manner @ Manner { is_scorer, dawdles, .. }: Manner,
     ) -> Result<Boarding<'_>, Error> {
         let empty_trip =
             |left| Trip { shuttles: self, left, manner, riders: vec![], reads: 1, wanted };
@@ -306,7 +311,7 @@ impl Trip<'_> {
         riders.iter().zip(outcomes).for_each(|(it, own)| drop(it.tell.send(Word::Ended(own))));
     }
 
-    fn note_success(&self) {
+    fn note_time(&self) {
         lock(&self.shuttles.0).time.observe(self.left.elapsed());
     }
 }
@@ -364,7 +369,8 @@ impl<'a> Reader<'a> {
         let nodes = plan.most_nodes(own[0].0, u32::MAX);
         let options = &self.cluster.options;
         let is_scorer = options.priority == Priority::High;
-        let manner = Manner { is_scorer, dawdles: options.always_teamwork };
+        let manner =
+            Manner { is_scorer, dawdles: options.always_teamwork, timeout: self.deadline.timeout };
         let trip = loop {
             if vigil.is_scout() {
                 break None;
@@ -393,7 +399,7 @@ impl<'a> Reader<'a> {
         };
         self.stepping_aside(&step_aside)
             .read(&sample.seeds, wanted, |steps| steps.sample_all(sample, plan, &own))
-            .inspect(|_| trip.take().iter().for_each(Trip::note_success))
+            .inspect(|_| trip.take().iter().for_each(Trip::note_time))
     }
 
     /// The part of a read's time that goes to a shared batch. Another's slow partition may hold that up, so half is kept
@@ -452,13 +458,14 @@ impl<'a> Reader<'a> {
             Ok(batches) => {
                 let mut outcomes = batches.into_iter().map(|it| Outcome::Done(it.into()));
                 let own = outcomes.next().expect("the driver has a batch");
-                trip.note_success();
+                trip.note_time();
                 trip.end(outcomes);
                 Ok(own)
             }
             Err(error) => {
                 let is_late = deadline.passed() || error == Error::Interrupted;
                 let outcome = || if is_late { Outcome::Late } else { Outcome::Failed };
+                deadline.passed().then(|| trip.note_time());
                 trip.end(std::iter::repeat_with(outcome));
                 let is_final = error == Error::Interrupted || self.deadline.passed();
                 if is_final { Err(error) } else { Ok(outcome()) }
@@ -483,7 +490,8 @@ mod tests {
         Shape { are_disjoint, ..Shape::default() }
     }
 
-    const SCORER: Manner = Manner { is_scorer: true, dawdles: false };
+    const SCORER: Manner =
+        Manner { is_scorer: true, dawdles: false, timeout: Duration::from_secs(5) };
 
     fn rider(shape: Shape) -> Rider {
         let (wanted, tell) = (Wanted::Newest(Epoch(1)), channel().0);

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -46,6 +47,8 @@ pub(super) struct State {
     pub failure: Option<String>,
     pub closed: bool,
     pub election_ends: Option<Instant>,
+    /// When the write under way began, and how long the last one took.
+    pub writing: (Option<Instant>, Duration),
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -166,6 +169,12 @@ impl Store {
     /// other members take as long to store a vote as this one did.
     pub fn is_electing(&self) -> bool {
         self.0.state.lock().election_ends.is_some_and(|ends| Instant::now() < ends)
+    }
+
+    /// How long the last write took, or the one under way has taken if that is longer.
+    pub fn write_time(&self) -> Duration {
+        let (began, last) = self.0.state.lock().writing;
+        began.map_or(last, |it| it.elapsed().max(last))
     }
 
     /// The error that has stopped all writes, if any.

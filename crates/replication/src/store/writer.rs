@@ -59,7 +59,10 @@ async fn write_log(store: &Store) {
             (mem::take(&mut state.waiting), state.closed)
         };
         if !waiting.is_empty() {
+            let began = Instant::now();
+            store.0.state.lock().writing.0 = Some(began);
             let result = writer.write().await.inspect_err(|error| store.fail(error));
+            store.0.state.lock().writing = (None, began.elapsed());
             for done in waiting {
                 done(result.as_ref().map_err(|error| io::Error::other(error.to_string())).copied());
             }

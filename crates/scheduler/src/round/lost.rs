@@ -9,38 +9,51 @@ use std::time::Duration;
 use shoal_protocol::{Error, ServerId, majority};
 use shoal_types::PartitionId;
 
-use super::{Context, Round};
+use super::{Cause, Context, Round};
 
 /// A replica is missing once it has answered nothing for this long, or for the read's time divided by this.
 const MISSING_AFTER: (Duration, u32) = (Duration::from_millis(500), 4);
 /// If the read's other calls have been slow too, it gets this many times as long as the slowest took.
 const SLOWER_THAN_OTHERS: u32 = 8;
 
+/// A lost partition that a round needs.
+#[derive(Clone, Copy)]
+pub struct Lost {
+    /// Which it is.
+    pub partition: PartitionId,
+    /// Whether it is lost to all reads. A replica that refuses this one, as for its epoch, may answer another.
+    pub is_gone: bool,
+}
+
 impl Round {
     /// A lost partition that the round needs, if there is one. The round must have waited for it, unless it is among
     /// the `suspects`, for which other reads have.
-    pub fn lost_partition(
-        &mut self,
-        suspects: &[PartitionId],
-        cx: &Context,
-    ) -> Option<PartitionId> {
+    pub fn lost_partition(&mut self, suspects: &[PartitionId], cx: &Context) -> Option<Lost> {
         let patience = MISSING_AFTER.0.min(self.terms.allowed() / MISSING_AFTER.1);
         let patience = patience.max(SLOWER_THAN_OTHERS * self.terms.slowest_call);
         let has_waited = self.terms.waited - self.waited_before >= patience;
         if !has_waited && suspects.is_empty() {
             return None;
         }
-        let lacking = self.lacking(cx.map);
-        let is_missing = |partition, server: ServerId| {
+        let mut lacking = self.lacking(cx.map);
+        lacking.retain(|at| has_waited || suspects.contains(at));
+        let is_missing = |partition, server: ServerId, counts_refusals| {
             let is_asked = self.call(server).is_some()
                 || self.planned.iter().any(|it| it.server == server)
                 || cx.health.is_struggling(server, cx.now);
-            self.setbacks.contains_key(&(partition, server))
-                || (is_asked && !cx.health.has_answered_within(server, patience, cx.now))
+            match self.setbacks.get(&(partition, server)).map(|it| &it.why) {
+                Some(Cause::Unreachable(_)) => true,
+                Some(Cause::Refused(_)) => counts_refusals,
+                None => is_asked && !cx.health.has_answered_within(server, patience, cx.now),
+            }
         };
-        lacking.into_iter().filter(|at| has_waited || suspects.contains(at)).find(|&at| {
-            let replicas = cx.map.replicas(at);
-            replicas.iter().filter(|&&it| !is_missing(at, it)).count() < majority(replicas.len())
+        [true, false].into_iter().find_map(|is_gone| {
+            let partition = *lacking.iter().find(|&&at| {
+                let replicas = cx.map.replicas(at);
+                let present = replicas.iter().filter(|&&it| !is_missing(at, it, !is_gone));
+                present.count() < majority(replicas.len())
+            })?;
+            Some(Lost { partition, is_gone })
         })
     }
 

@@ -32,6 +32,7 @@ use shoal_protocol::reads::Refusal;
 use shoal_protocol::{ClusterMap, Error, ServerId};
 use shoal_types::{Epoch, PartitionId};
 
+pub use self::lost::Lost;
 use self::roll_call::RollCall;
 use crate::call::{Ask, Call};
 use crate::evidence::{Evidence, Witnesses};

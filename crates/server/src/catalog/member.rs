@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::Stream;
 use shoal_catalog::{Command, Cursors, Fingerprints, Order, States, Verdict};
+use shoal_protocol::Resends;
 use shoal_protocol::proto::Envelope;
 use shoal_replication::{Folder, Group, Role};
 use tokio::sync::watch;
@@ -63,13 +64,14 @@ impl Member {
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let (recent, round) = (Recent::default(), watch::Sender::default());
         let (machine, state) = Machine::new(recent.clone(), peers.known().clone());
-        let fence = Fence { peers: peers.apart(), hold };
+        let resends = Resends::default();
+        let fence = Fence { peers: peers.apart(resends.clone()), hold };
         let group = Group::start(config, disk, fence.clone(), machine);
         let (committer, committing) = Committer::new(group.clone(), retention, state.clone());
         let comparing = agreement::keep_comparing(group.clone(), state.clone(), peers.clone());
         let member = Self { group, state, recent, committer, round, fence };
         let confirming = member.clone().keep_confirming(peers.clone());
-        let watching = member.clone().watch_link();
+        let watching = member.clone().watch_link(resends);
         (member, async {
             tokio::join!(committing, confirming, comparing, watching);
         })
@@ -219,12 +221,12 @@ impl Member {
 
     /// Passes on the lead while this machine loses packets. Raft keeps a leader that is answered now and then, and
     /// every write would wait for what must be sent again.
-    async fn watch_link(self) {
+    async fn watch_link(self, resends: Resends) {
         let mut statuses = self.group.watch();
         while statuses.wait_for(|it| it.role == Role::Leader).await.is_ok() {
             sleep(LEAST_LEAD).await;
             while self.group.status().role == Role::Leader {
-                if self.is_round_late().await && is_losing_packets().await {
+                if self.is_round_late().await && is_losing_packets(&resends).await {
                     tracing::warn!("this machine is losing packets, so it passes on the lead");
                     self.group.hand_over(&[]).await;
                 }

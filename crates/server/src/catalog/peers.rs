@@ -16,7 +16,7 @@ use shoal_catalog::{ClusterId, Cursors};
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_client::CatalogClient;
 use shoal_protocol::version::{Level, Versions};
-use shoal_protocol::{Channel, Dialer};
+use shoal_protocol::{Channel, Dialer, Resends};
 use shoal_wire::Wire;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -105,9 +105,13 @@ impl Peers {
         }
     }
 
-    /// A copy that uses separate connections to the same peers.
-    pub fn apart(&self) -> Self {
-        Self { channels: Arc::default(), ..self.clone() }
+    /// A copy that uses separate connections to the same peers, and counts what those send again.
+    pub fn apart(&self, resends: Resends) -> Self {
+        Self {
+            channels: Arc::default(),
+            dialer: self.dialer.clone().counting(resends),
+            ..self.clone()
+        }
     }
 
     /// The identity of this server's cluster, once the server knows it.

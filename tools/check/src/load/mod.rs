@@ -174,8 +174,9 @@ pub fn run(
             threads.spawn(move || writer.run());
         }
         for reader in readers {
-            threads.spawn(move || reader.run());
+            threads.spawn(move || reader.run(|| true));
         }
+        threads.spawn(move || add_readers(load, last + 3, shared, pinned));
         threads.spawn(|| prober::run(load));
         threads.spawn(move || late_writes::run(load, last, &shared[2]));
         threads.spawn(|| old_clients::run(load, &earlier.clients));
@@ -199,6 +200,24 @@ pub fn run(
     shared.iter().for_each(|client| Reader::new(load, 0, Some(client.clone()), pinned).sweep());
     let now = Some(load.now.load(Ordering::Relaxed));
     Ok(Earlier { runs: earlier.runs + 1, now, clients: shared.to_vec() })
+}
+
+/// Runs as many further readers as the faults ask for. They share the `clients`, and are numbered from `first` on.
+fn add_readers(load: &Load, first: usize, clients: &[Numbered], pinned: Epoch) {
+    let wanted = || load.recorder.added_readers();
+    thread::scope(|threads| {
+        let mut running = 0;
+        while load.is_running() {
+            let now = wanted();
+            for at in std::mem::replace(&mut running, now)..now {
+                let client = Some(clients[at % clients.len()].clone());
+                threads.spawn(move || {
+                    Reader::new(load, first + at, client, pinned).run(|| at < wanted())
+                });
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+    });
 }
 
 fn pin(client: &Client) -> Result<Epoch, Error> {

@@ -51,8 +51,8 @@ impl<'a> Reader<'a> {
         Self { load, random, careful, newcomer, client, pinned, remembered: VecDeque::new() }
     }
 
-    pub fn run(mut self) {
-        while self.load.is_running() {
+    pub fn run(mut self, is_wanted: impl Fn() -> bool) {
+        while self.load.is_running() && is_wanted() {
             let (at, question) = self.next();
             let (at, question) = self.about_the_past(at, question);
             let question = self.with_added_group(at, question);

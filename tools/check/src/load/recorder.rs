@@ -34,6 +34,7 @@ pub struct Recorder {
     restore: Mutex<Option<Restore>>,
     clients: AtomicUsize,
     acknowledged: AtomicUsize,
+    added_readers: AtomicUsize,
     avoided: Mutex<Vec<PartitionId>>,
     pace: Mutex<Pace>,
     /// Each writer holds this for reading during a write, so a fault can pause all writes by locking
@@ -61,6 +62,7 @@ impl Recorder {
             restore: Mutex::default(),
             clients: AtomicUsize::default(),
             acknowledged: AtomicUsize::default(),
+            added_readers: AtomicUsize::default(),
             avoided: Mutex::default(),
             pace: Mutex::default(),
             writing: RwLock::default(),
@@ -158,6 +160,15 @@ impl Recorder {
     /// others.
     pub fn avoid(&self, partitions: Vec<PartitionId>) {
         *self.avoided.lock() = partitions;
+    }
+
+    /// Asks for this many readers besides the usual ones.
+    pub fn add_readers(&self, count: usize) {
+        self.added_readers.store(count, Relaxed);
+    }
+
+    pub(super) fn added_readers(&self) -> usize {
+        self.added_readers.load(Relaxed)
     }
 
     /// Tells the [slow writer](crate::timed::SLOW_WRITER) how to keep up with the others.

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use shoal_protocol::reads::{Report, Work};
 use shoal_protocol::{ClusterMap, Error, Priority};
 pub use shoal_scheduler::Stop;
-use shoal_scheduler::{Context, Limits, Next, Read, Wanted};
+use shoal_scheduler::{Context, Limits, Lost, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema, TableId};
 
 use super::depot::Role;
@@ -69,9 +69,9 @@ pub struct Session<'a> {
     suspended: std::time::Duration,
 }
 
-/// Is called when a read turns out to need a lost partition. It frees what other reads wait for, and says whether this
+/// Is called again and again while a read needs a lost partition. It frees what other reads wait for, and says whether this
 /// one may go on waiting.
-pub type StepAside<'a> = &'a dyn Fn(PartitionId) -> bool;
+pub type StepAside<'a> = &'a dyn Fn(Lost) -> bool;
 
 /// A way to run one round.
 pub type Run = fn(&mut Session, &Task, &mut Sink) -> Result<(), Stop>;

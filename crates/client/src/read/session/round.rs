@@ -62,7 +62,6 @@ impl Session<'_> {
         let mut has_looked_beyond = false;
         let last_part = (self.allowed / SUSPECT_RESTORE_WITH.0).min(SUSPECT_RESTORE_WITH.1);
         let mut may_suspect = true;
-        let mut has_stepped_aside = false;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacking) = (connections.leases_ended(), Vec::new());
@@ -99,9 +98,7 @@ impl Session<'_> {
                 {
                     may_suspect = false;
                 }
-                Action::Wait(_) if !has_stepped_aside && self.steps_aside() => {
-                    has_stepped_aside = true
-                }
+                Action::Wait(_) if self.has_given_up_on_lost() => {}
                 Action::Wait(timeout) => {
                     let lacks_connection = !lacking.is_empty();
                     let lacking = lacks_connection.then_some((leases_ended, lacking));
@@ -125,19 +122,22 @@ impl Session<'_> {
         }
     }
 
-    /// Says whether the round needs a lost partition. If so, the read steps aside for others, which may end the round.
-    fn steps_aside(&mut self) -> bool {
+    /// If the round needs a lost partition, the read steps aside for others. Says whether that has ended the round.
+    fn has_given_up_on_lost(&mut self) -> bool {
         let vigils = &self.process.admission.vigils;
         let suspects = vigils.suspects();
         let Some(lost) = self.schedule(|read, cx| read.round().lost_partition(&suspects, cx))
         else {
             return false;
         };
-        vigils.suspect(lost);
-        if self.step_aside.is_some_and(|goes_on| !goes_on(lost)) {
-            self.schedule(|read, cx| read.round().give_up_on(lost, cx));
+        if lost.is_gone {
+            vigils.suspect(lost.partition);
         }
-        true
+        let gives_up = self.step_aside.is_some_and(|goes_on| !goes_on(lost));
+        if gives_up {
+            self.schedule(|read, cx| read.round().give_up_on(lost.partition, cx));
+        }
+        gives_up
     }
 
     fn has_checked_for_restore(&mut self) -> bool {
