@@ -188,7 +188,7 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
     let all = Fault::ALL
         .iter()
         .copied()
-        .filter(|&it| (zones || it != Fault::ZoneDown) && !it.needs_feeds())
+        .filter(|&it| (zones || it != Fault::ZoneDown) && !it.must_be_named())
         .filter(|it| !args.erasures || !it.needs_restore());
     let campaign = Campaign {
         program,

@@ -34,7 +34,9 @@ mod tests {
     #[test]
     fn only_segments_that_are_sent_again_to_several_members_show_a_loss() {
         let before = BTreeMap::from([(1, 7), (2, 7)]);
-        let shows = |(first, second)| show_loss(&before, &[(1, 7 + first), (2, 7 + second)].into());
+        let shows = |(first, second): (u32, u32)| {
+            show_loss(&before, &[(1, 7 + first), (2, 7 + second)].into())
+        };
         assert_eq!([(2, 1), (1, 1), (15, 0)].map(shows), [true, false, false]);
     }
 }

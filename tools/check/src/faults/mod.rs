@@ -9,6 +9,7 @@ mod feeds;
 mod limits;
 mod memory;
 mod moves;
+mod overload;
 mod restores;
 mod rig;
 mod single;
@@ -122,6 +123,10 @@ pub enum Fault {
     FeedLags,
     /// One feed writes nothing, while a server fails. Then it goes on where it was, and catches up.
     FeedStops,
+    /// Any set of servers is paused for one to ten seconds, beside more readers than usual.
+    Stall,
+    /// Ten times as many readers come for two seconds.
+    Burst,
 }
 
 /// A fault, and for one that hits a single server, whether that is to be the catalog's leader.
@@ -143,6 +148,11 @@ impl Fault {
     /// Whether only a graph with feeds can have it.
     pub fn needs_feeds(self) -> bool {
         matches!(self, Self::FeedLags | Self::FeedStops)
+    }
+
+    /// Whether it is dealt only if it is named, so that a seed keeps playing the same faults.
+    pub fn must_be_named(self) -> bool {
+        self.needs_feeds() || matches!(self, Self::Stall | Self::Burst)
     }
 
     /// Whether the fault hits a single server. Those are the variants that are declared before
@@ -190,6 +200,8 @@ impl Rig<'_> {
             Fault::ZoneDown => self.zone_down(victim)?,
             Fault::FeedLags => self.slow_feed(Pace::Lagging, victim)?,
             Fault::FeedStops => self.slow_feed(Pace::Stopped, victim)?,
+            Fault::Stall => self.stall(),
+            Fault::Burst => self.burst(),
             Fault::FoldersPutBack | Fault::ImagesPutBack | Fault::Restore => {
                 return self.copy_every_disk(fault).map(Some);
             }
