@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// So many calls that end in good time pay for one expense.
 const PRICE: u32 = 10;
+/// A read that tries again alone counts as this many expenses, so that its own calls do not earn its price.
+const RETRY_EXPENSES: u32 = 8;
 /// The most expenses that are saved up: the first of these, and the second for each server. That is enough for
 /// a zone to fall silent while every connection to it has a call.
 const SAVINGS: (u32, u32) = (32, 1);
@@ -31,7 +33,16 @@ impl Credit {
 
     /// Pays for one expense, and says whether that was possible.
     pub fn spend(&self) -> bool {
-        let pay = |debt| Some(debt + PRICE).filter(|&it| it <= self.most_debt());
+        self.pay(PRICE)
+    }
+
+    /// The same, for a read that tries again alone.
+    pub fn spend_on_retry(&self) -> bool {
+        self.pay(RETRY_EXPENSES * PRICE)
+    }
+
+    fn pay(&self, price: u32) -> bool {
+        let pay = |debt| Some(debt + price).filter(|&it| it <= self.most_debt());
         self.debt.fetch_update(Relaxed, Relaxed, pay).is_ok()
     }
 

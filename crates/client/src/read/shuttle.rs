@@ -177,7 +177,7 @@ enum Word {
 /// What has come of a read's part in a shared batch.
 enum Outcome {
     Done(Box<TypedBatch>),
-    /// The batch ran out of time.
+    /// The batch's driver ran out of time, or was interrupted.
     Late,
     /// One of its reads could not be answered.
     Failed,
@@ -323,7 +323,7 @@ impl Drop for Trip<'_> {
     }
 }
 
-impl<'a> Reader<'a> {
+impl Reader<'_> {
     /// Samples a small batch, together with others if any are waiting.
     pub(super) fn by_shuttle(
         self,
@@ -379,14 +379,19 @@ impl<'a> Reader<'a> {
             let outcome = match process.shuttles.board(read, wanted, &self.deadline, manner)? {
                 Boarding::Drive(trip) if trip.riders.is_empty() => break Some(trip),
                 Boarding::Drive(trip) => self.drive(trip, (sample, &shape), plan)?,
-                Boarding::Ride(told) => self.ride(&told)?,
+                Boarding::Ride(told) => match self.ride(&told)? {
+                    Some(outcome) => outcome,
+                    None => break None,
+                },
                 Boarding::Ended(outcome) => outcome,
             };
             match outcome {
                 Outcome::Done(batch) if *zeros_for_missing || batch.missing.is_empty() => {
                     return Ok(*batch);
                 }
-                _ if self.deadline.passed() || process.connections.credit.spend() => break None,
+                _ if self.deadline.passed() || process.connections.credit.spend_on_retry() => {
+                    break None;
+                }
                 Outcome::Late => {}
                 Outcome::Done(_) | Outcome::Failed => shape.loner = Some(fastrand::u64(..)),
             }
@@ -402,21 +407,14 @@ impl<'a> Reader<'a> {
             .inspect(|_| trip.take().iter().for_each(Trip::note_time))
     }
 
-    /// The part of a read's time that goes to a shared batch. Another's slow partition may hold that up, so half is kept
-    /// for a try alone, if that could be paid for and would be enough.
-    fn time_to_share(&self) -> Deadline<'a> {
-        let longest = lock(&self.process.shuttles.0).time.longest();
-        match self.process.connections.credit.has_some() && self.deadline.left() > 2 * longest {
-            true => self.deadline.share(2),
-            false => self.deadline,
+    /// Waits for the outcome of a shared batch. Another's slow partition may hold that up, so after half of its time
+    /// the read tries alone, if that is paid for. Then there is none.
+    fn ride(&self, told: &Receiver<Word>) -> Result<Option<Outcome>, Error> {
+        let mut word = self.deadline.share(2).receive(told)?;
+        if word.is_none() && !self.process.connections.credit.spend_on_retry() {
+            word = self.deadline.receive(told)?;
         }
-    }
-
-    fn ride(&self, told: &Receiver<Word>) -> Result<Outcome, Error> {
-        Ok(match self.time_to_share().receive(told)? {
-            Some(Word::Ended(outcome)) => outcome,
-            _ => Outcome::Late,
-        })
+        Ok(if let Some(Word::Ended(outcome)) = word { Some(outcome) } else { None })
     }
 
     /// Samples for a driver and its riders, and returns the driver's outcome.
@@ -446,7 +444,7 @@ impl<'a> Reader<'a> {
         };
         let memory_bytes = self.focus.memory_bytes.saturating_mul(reads.len());
         let focus = Focus { memory_bytes, ..self.focus.clone() };
-        let deadline = self.time_to_share();
+        let deadline = self.deadline;
         // A scorer's caller that has hedged leaves often, which must not send the riders off alone.
         let deadline = if trip.manner.is_scorer { deadline.for_threads()() } else { deadline };
         let reader =
@@ -463,12 +461,11 @@ impl<'a> Reader<'a> {
                 Ok(own)
             }
             Err(error) => {
-                let is_late = deadline.passed() || error == Error::Interrupted;
-                let outcome = || if is_late { Outcome::Late } else { Outcome::Failed };
+                let is_final = deadline.passed() || error == Error::Interrupted;
                 deadline.passed().then(|| trip.note_time());
+                let outcome = || if is_final { Outcome::Late } else { Outcome::Failed };
                 trip.end(std::iter::repeat_with(outcome));
-                let is_final = error == Error::Interrupted || self.deadline.passed();
-                if is_final { Err(error) } else { Ok(outcome()) }
+                if is_final { Err(error) } else { Ok(Outcome::Failed) }
             }
         }
     }

@@ -13,7 +13,8 @@ use super::{Cause, Context, Round};
 
 /// A replica is missing once it has answered nothing for this long, or for the read's time divided by this.
 const MISSING_AFTER: (Duration, u32) = (Duration::from_millis(500), 4);
-/// If the read's other calls have been slow too, it gets this many times as long as the slowest took.
+/// If the read's other calls have been slow too, it gets this many times as long as the slowest took. It also gets
+/// twice the delay of a hedge, which is long while all of the process's calls are slow.
 const SLOWER_THAN_OTHERS: u32 = 8;
 
 /// A lost partition that a round needs.
@@ -30,7 +31,8 @@ impl Round {
     /// the `suspects`, for which other reads have.
     pub fn lost_partition(&mut self, suspects: &[PartitionId], cx: &Context) -> Option<Lost> {
         let patience = MISSING_AFTER.0.min(self.terms.allowed() / MISSING_AFTER.1);
-        let patience = patience.max(SLOWER_THAN_OTHERS * self.terms.slowest_call);
+        let of_others = SLOWER_THAN_OTHERS * self.terms.slowest_call;
+        let patience = patience.max(of_others).max(2 * cx.health.hedge_delay());
         let has_waited = self.terms.waited - self.waited_before >= patience;
         if !has_waited && suspects.is_empty() {
             return None;
