@@ -8,9 +8,11 @@ mod additions;
 mod assembly;
 mod balance;
 mod call;
+mod changes;
 mod client;
 mod columns;
 mod fields;
+mod hubs;
 mod loader;
 mod names;
 mod results;
@@ -27,8 +29,10 @@ mod native {
     use crate::{
         assembly::Loan,
         balance::{Balancer, pieces},
+        changes::{erased_places, has_its_name, last_erasure},
         client::{Client, Feeding, Snapshot, Source},
         columns::{convert_numbers, convert_texts, find_columns},
+        hubs::neighbors,
         loader::Loader,
         names::Names,
         results::{Buffer, Region, digest},

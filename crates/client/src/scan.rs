@@ -9,13 +9,13 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use shoal_protocol::reads::MOST_REMOVALS;
+use shoal_protocol::reads::{MOST_ERASED, MOST_REMOVALS};
 use shoal_protocol::version::Level;
 use shoal_protocol::{Error, edge_data};
 use shoal_types::dating::RemovalAhead;
-use shoal_types::{Handle, PartitionId, Schema, Time};
+use shoal_types::{Epoch, Handle, PartitionId, Schema, Time};
 
-use crate::read::Reader;
+use crate::read::{Reader, Wanted};
 use crate::{Call, Snapshot, Source};
 
 /// The most rows or list entries, in bytes, and the most nodes that one page asks for.
@@ -62,6 +62,18 @@ impl LastWrites {
     pub fn are_exact(&self) -> bool {
         self.are_exact.load(Relaxed)
     }
+}
+
+/// A node whose place in [`Snapshot::ids`] has -1.
+pub struct ErasedPlace {
+    /// Its integer id.
+    pub id: i64,
+    /// As in [`Source::created`].
+    pub created: Time,
+    /// As in [`Source::community`].
+    pub community: u32,
+    /// The epoch that erased it, which may be before the snapshot's.
+    pub erased: Epoch,
 }
 
 /// Some edges.
@@ -147,6 +159,31 @@ impl Snapshot {
             .collect())
     }
 
+    /// What is left of the nodes for which [`Snapshot::ids`] gives -1, in the same order. It is `None` if the cluster's
+    /// upgrade is not finished, so that its servers may not be able to tell.
+    pub fn erased_places(
+        &self,
+        partition: PartitionId,
+        call: &Call,
+    ) -> Result<Option<Vec<ErasedPlace>>, Error> {
+        check_partition(self, partition)?;
+        let (client, mut all, mut from) = (self.client(), Vec::new(), 0);
+        if !client.has_level(Level::STEADY_LISTINGS, client.deadline(call)) {
+            return Ok(None);
+        }
+        loop {
+            let page = client.reader(call).erased_places(self.epoch(), partition, from)?;
+            for &[node, id, created, erased] in &page {
+                let community = client.schema().community_of(Handle(node as u64));
+                all.push(ErasedPlace { id, created, community, erased: Epoch(erased as u64) });
+                from = node as u64 + 1;
+            }
+            if page.len() < MOST_ERASED {
+                return Ok(Some(all));
+            }
+        }
+    }
+
     /// A partition's share of the edges, in at least one page. Every edge is in one partition's share.
     /// An undirected edge comes with its ends in either order. The first error is the last item.
     pub fn edges(&self, partition: PartitionId) -> impl Iterator<Item = Result<EdgePage, Error>> {
@@ -162,6 +199,23 @@ impl Snapshot {
         let mut scan =
             Scan::new(self, partition, page_entries(self.client().schema()).min(PAGE_NODES));
         until_error(move || scan.next_edges(is_wanted))
+    }
+
+    /// One page of a node's list in this snapshot's relation, after its first `from` entries, for a list that no batch could
+    /// hold. It has `src`, `time` and `edge_attr`, and is empty past the end.
+    pub fn neighbors(&self, id: i64, from: u64, call: &Call) -> Result<EdgePage, Error> {
+        let (client, epoch, schema) = (self.client(), self.epoch(), self.client().schema());
+        let node = client.reader(call).handles(&[id], Wanted::Exactly(epoch))?.value;
+        let (partition, page) = (schema.owners().of(node[0]), (from, page_entries(schema) as u32));
+        let entries = client.reader(call).lists(epoch, partition, &node, page, false)?;
+        if entries.neighbors.iter().any(|it| it.is_blank()) {
+            return Err(Error::Erased { ids: Vec::new() });
+        }
+        let of_sources = client.table(schema.relation().source)?;
+        let src = of_sources.reader(call).describe(epoch, &entries.neighbors, false)?.0.to_vec();
+        let [time, edge_attr, _] = entries.columns;
+        let time = time.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect();
+        Ok(EdgePage { src, time, edge_attr, ..EdgePage::default() })
     }
 
     /// The relation's removals that are ahead of the clock, in order. It is `None` if the relation has neither those, nor

@@ -16,6 +16,7 @@ mod erased;
 mod gaps;
 mod lists;
 mod picks;
+mod places;
 mod rows;
 mod runs;
 mod spans;
@@ -28,6 +29,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 pub use self::lists::{Draw, Subgraphs};
+pub use self::places::ErasedPlace;
 pub use self::rows::Rows;
 pub use self::tracing::Trail;
 use crate::machine::prefetch_all;
