@@ -8,8 +8,8 @@
 
 **Cause.** A batch without a turn prolonged its process's freedom from turns, if it was quick or ended just after that had run out.
 
-**Fix.** Only a turn that was given without waiting frees a process, for five seconds. [One server gives all turns](../turns.md#one-giver), so there is one queue.
+**Fix.** Only a turn that was given without waiting frees a process for five seconds. A quick batch frees it only until one that is not. [One server gives all turns](../turns.md#one-giver), so there is one queue.
 
-**Test.** `pacing.rs::a_batch_without_a_turn_frees_its_process_of_none`.
+**Test.** `pacing.rs::a_batch_without_a_turn_frees_its_process_only_for_as_long_as_all_are_quick`.
 
-**Cost.** In a cluster that keeps up, each process asks for a turn every five seconds, on a connection that it keeps.
+**Cost.** In a cluster that keeps up, a process whose batches are not quick asks for a turn every five seconds, on a connection that it keeps.

@@ -12,4 +12,4 @@
 
 **Test.** `regressions/test_overload.py::test_large_replies_wait_for_room_and_close_no_connection`, which fails at e7b97da6, and a unit test of the reader that stops.
 
-**Cost.** Large replies have a thirty-second of the memory to themselves for each right, and at most 256 MiB.
+**Cost.** Large replies have up to 5.5% of the memory to themselves for each right, and at most 448 MiB.

@@ -3,11 +3,16 @@
 //!
 //! A process takes turns while it knows nothing of the load, and from its first slow batch until it gets a
 //! turn without waiting and a batch that is not slow. So in a cluster that keeps up, it asks only every few seconds.
+//!
+//! Nor does it ask while its last batch was quick. A queue may come from another job's narrow link. If it comes from a limit that
+//! this process shares, the giver admits so many that no batch like theirs stays quick.
 
 use std::time::{Duration, Instant};
 
 use shoal_protocol::turns::{ALWAYS_FAIR, Verdict, fair_time};
 
+/// A batch is quick if it takes at most its fair time divided by this. The giver raises its limit up to well over that.
+const QUICK: u32 = 3;
 /// What a turn without a queue has shown of the load holds for this long. Batches without a turn
 /// do not prolong it, or their process would never learn that others are queued.
 const KNOWN_FOR: Duration = Duration::from_secs(5);
@@ -25,6 +30,8 @@ pub enum Entry {
 pub struct Pacing {
     /// Until when batches need no turn.
     free_until: Option<Instant>,
+    /// When the last batch ended, if it was quick.
+    quick_at: Option<Instant>,
     /// The shape of the last batch, and the least time that one of that shape has taken.
     fastest: Option<(u64, Duration)>,
 }
@@ -32,6 +39,7 @@ pub struct Pacing {
 impl Pacing {
     pub fn needs_turn(&self) -> bool {
         self.free_until.is_none_or(|until| until < Instant::now())
+            && self.quick_at.is_none_or(|it| it.elapsed() > KNOWN_FOR)
     }
 
     /// The verdict of a batch that was delivered.
@@ -50,17 +58,19 @@ impl Pacing {
         } else if entry == Entry::AtOnce {
             self.free_until = Some(Instant::now() + KNOWN_FOR);
         }
+        let is_quick = took <= fair_time(timeout, Duration::ZERO) / QUICK;
+        self.quick_at = is_quick.then(Instant::now);
         match is_slow {
             true => Verdict::Slow,
-            false if took > fair_time(timeout, Duration::ZERO) / 4 => Verdict::Fair,
-            false => Verdict::Quick,
+            false if is_quick => Verdict::Quick,
+            false => Verdict::Fair,
         }
     }
 
     /// The verdict of a batch that was unavailable after this long, if that says anything of the load.
     pub fn failed(&mut self, took: Duration) -> Option<Verdict> {
         (took > ALWAYS_FAIR).then(|| {
-            self.free_until = None;
+            (self.free_until, self.quick_at) = (None, None);
             Verdict::Late
         })
     }
@@ -81,15 +91,16 @@ mod tests {
         assert!(pacing.needs_turn());
         assert_eq!(after(pacing, 100, Entry::AtOnce), (Verdict::Quick, false));
         assert_eq!(after(pacing, 1500, Entry::AtOnce), (Verdict::Slow, true));
-        assert_eq!(after(pacing, 100, Entry::Queued), (Verdict::Quick, true));
+        assert_eq!(after(pacing, 900, Entry::Queued), (Verdict::Fair, true));
         assert_eq!(after(pacing, 900, Entry::AtOnce), (Verdict::Fair, false));
     }
 
     #[test]
-    fn a_batch_without_a_turn_frees_its_process_of_none() {
-        for millis in [10, 900] {
-            assert!(after(&mut Pacing::default(), millis, Entry::WithoutTurn).1);
-        }
+    fn a_batch_without_a_turn_frees_its_process_only_for_as_long_as_all_are_quick() {
+        let pacing = &mut Pacing::default();
+        assert!(after(pacing, 900, Entry::WithoutTurn).1);
+        assert!(!after(pacing, 10, Entry::Queued).1 && !after(pacing, 10, Entry::WithoutTurn).1);
+        assert!(after(pacing, 900, Entry::WithoutTurn).1);
     }
 
     #[test]

@@ -106,7 +106,7 @@ impl Samplers {
             let (mut client, read, mut room) = (client.with_memory(bytes), read.clone(), None);
             if bytes > ALLOWANCES[0] {
                 if let Some(reply) = &reply {
-                    reply.grow_to(bytes / 4, deadline).await?;
+                    reply.grow_to(bytes / 4, priority, deadline).await?;
                 }
                 let disk: Arc<dyn Disk> = Arc::new(Threads);
                 let promised = self.budget.promise(&disk, bytes as u64, deadline).await;

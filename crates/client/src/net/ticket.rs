@@ -19,7 +19,10 @@ use crate::process::lock;
 
 /// A server that has answered is given up after this much silence.
 const LONGEST_SILENCE: Duration = STANDING_EVERY.saturating_mul(4);
-const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
+/// The next server is asked too after one standing's time, or the batch's timeout divided by this.
+const NEXT_AFTER: u32 = 8;
+/// A server is passed over for the first of these, and up to the second while it answers no reads either.
+const PASSED_OVER_FOR: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(60));
 /// A job begins with a turn for this many servers. What a giver has learned since holds for this long.
 const SERVERS_FOR_A_TURN: usize = 4;
 const LIMIT_KNOWN_FOR: Duration = Duration::from_secs(20);
@@ -41,6 +44,7 @@ struct Known {
 pub struct Ticket<'a> {
     givers: &'a Givers,
     request: Request,
+    next_after: Duration,
     /// Whether all clients ask the same server. Before that level, each takes any.
     is_shared: bool,
     /// In the order in which they were asked. Once the turn is given, there is one.
@@ -75,10 +79,20 @@ impl Givers {
         Ticket {
             givers: self,
             request,
+            next_after: STANDING_EVERY.min(timeout / NEXT_AFTER),
             is_shared,
             asked: RefCell::default(),
             kept: Instant::now().into(),
         }
+    }
+
+    /// Gives the servers that have been passed over another chance, if that is due. `has_answered_within` says whether
+    /// one has lately answered a read.
+    pub fn review(&self, has_answered_within: impl Fn(ServerId, Duration) -> bool) {
+        let (least, most) = PASSED_OVER_FOR;
+        lock(&self.0).failed.retain(|&server, then| {
+            then.elapsed() < if has_answered_within(server, least) { least } else { most }
+        });
     }
 
     fn pass_over(&self, server: ServerId) {
@@ -100,7 +114,7 @@ impl Ticket<'_> {
             .asked
             .get_mut()
             .iter()
-            .all(|it| !it.has_answered && it.heard.elapsed() >= STANDING_EVERY)
+            .all(|it| !it.has_answered && it.heard.elapsed() >= self.next_after)
         {
             self.ask_another(map, dial);
         }
@@ -135,7 +149,6 @@ impl Ticket<'_> {
 
     fn ask_another(&mut self, map: &ClusterMap, dial: impl FnOnce(ServerId) -> Option<Link>) {
         let (asked, mut known) = (self.asked.get_mut(), lock(&self.givers.0));
-        known.failed.retain(|_, then| then.elapsed() < PASSED_OVER_FOR);
         let unasked =
             map.servers.keys().filter(|&&server| asked.iter().all(|it| it.server != server));
         let rank = |server: &&ServerId| {
@@ -150,6 +163,12 @@ impl Ticket<'_> {
         };
         link.queue(&self.request, |_| ());
         asked.push(Asked { server, link, heard: Instant::now(), has_answered: false });
+    }
+
+    /// Leaves without a turn, and passes over the servers that have not answered.
+    pub fn give_up(self) {
+        let silent = self.asked.into_inner().into_iter().filter(|it| !it.has_answered);
+        silent.for_each(|it| self.givers.pass_over(it.server));
     }
 
     /// Shows the giver that the batch is alive, if that is due.
@@ -195,6 +214,24 @@ fn receive(link: &mut Link, must_answer: bool) -> io::Result<Option<Standing>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_silent_giver_is_not_asked_by_the_next_batch() -> io::Result<()> {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let servers = (0..3).map(|id| (ServerId(id), String::new())).collect();
+        let map = ClusterMap { servers, level: Level::SHARED_TURNS, ..ClusterMap::default() };
+        let (givers, address, mut dialled) = (Givers::default(), silent.local_addr()?, Vec::new());
+        for _ in 0..2 {
+            let mut ticket = givers.ticket(&map, 0, Duration::MAX, Priority::Normal);
+            ticket.listen(&map, Duration::ZERO, |server| {
+                dialled.push(server.0);
+                Link::open(address, &Default::default()).ok()
+            });
+            ticket.give_up();
+        }
+        assert_eq!(dialled, [0, 1]);
+        Ok(())
+    }
 
     #[test]
     fn all_clients_ask_the_servers_in_one_order() {

@@ -9,6 +9,7 @@ use crate::admission::Admitted;
 use crate::cluster::{Cluster, Process};
 use crate::net::Ticket;
 use crate::options::Deadline;
+use crate::process::lock;
 
 /// If no server answers within this share of an ordinary batch's timeout, or within this time, it goes
 /// without. A patient one does not, since a crowd that did would keep the servers too busy to answer.
@@ -32,6 +33,9 @@ pub fn wait_for_turn<'a, 'p>(
     let Deadline { timeout, is_patient, .. } = deadline;
     let silence = (timeout / SILENCE.0).min(SILENCE.1);
     let (map, began) = (cluster.map.load_full(), Instant::now());
+    process
+        .givers
+        .review(|server, span| lock(&process.health).has_answered_within(server, span, began));
     let mut ticket = process.givers.ticket(&map, admitted.shape, timeout, cluster.options.priority);
     let (mut dials, mut is_queued, mut has_moved) = (0, false, false);
     while dials < MOST_DIALS && (is_queued || is_patient || began.elapsed() < silence) {
@@ -69,5 +73,6 @@ pub fn wait_for_turn<'a, 'p>(
             )));
         }
     }
+    ticket.give_up();
     Ok(None)
 }

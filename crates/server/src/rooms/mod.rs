@@ -23,9 +23,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use slab::Slab;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::replies::Replies;
 pub(crate) use self::replies::Reservation;
 
 /// How long a stranger has in which to show a token, and the most bytes that it may send until then.
@@ -39,7 +40,7 @@ const NOTICE: Duration = Duration::from_secs(2);
 /// How often a newcomer to a full room looks for a connection whose grace has ended.
 const RECHECK: Duration = Duration::from_millis(10);
 
-/// A room's connections may take the server's memory divided by this, and its calls and its large replies as much again each.
+/// A room's connections may take the server's memory divided by this, and its calls as much again.
 const MEMORY_SHARE: u64 = 32;
 /// What one connection's buffers are reckoned to take.
 const CONNECTION_BYTES: u64 = 64 << 10;
@@ -77,7 +78,7 @@ pub(crate) struct Room {
     /// Newcomers to a full room wait in line, and the first waits for a connection to leave.
     line: tokio::sync::Mutex<()>,
     left: Notify,
-    reply_bytes: Arc<Semaphore>,
+    replies: Replies,
 }
 
 #[derive(Default)]
@@ -122,8 +123,8 @@ impl Room {
     pub fn new(kind: Kind, memory_bytes: u64) -> Arc<Self> {
         let max_bytes = (memory_bytes / MEMORY_SHARE).clamp(ROOM_BYTES.0, ROOM_BYTES.1);
         let (state, line, left) = Default::default();
-        let reply_bytes = Semaphore::new(max_bytes as usize).into();
-        Arc::new(Self { kind, max_bytes, state, line, left, reply_bytes })
+        let replies = Replies::new(max_bytes as u32);
+        Arc::new(Self { kind, max_bytes, state, line, left, replies })
     }
 
     /// Gives a connection a place even if the room is full. Follow it with [`Room::make_space`].
@@ -138,7 +139,7 @@ impl Room {
             took_piece: entered,
             order,
         });
-        Place { room: self.clone(), key, entered, orders, reply_line: Default::default() }
+        Place { room: self.clone(), key, entered, orders, reply_lines: Default::default() }
     }
 
     /// Returns once the room has no more connections than it may.
@@ -183,7 +184,8 @@ pub(crate) struct Place {
     key: usize,
     entered: Instant,
     orders: watch::Receiver<Order>,
-    reply_line: tokio::sync::Mutex<()>,
+    /// One for each of the room's shares for replies.
+    reply_lines: [tokio::sync::Mutex<()>; 3],
 }
 
 impl Place {

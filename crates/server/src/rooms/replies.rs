@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_protocol::Error;
-use tokio::sync::OwnedSemaphorePermit;
+use shoal_protocol::{Error, Priority};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Place, Room};
@@ -17,6 +17,19 @@ use super::{Place, Room};
 /// A reply is sent in pieces of this size. A connection has stopped reading once it has taken none for this long.
 const PIECE_BYTES: usize = 64 << 10;
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+/// A reply of up to this size never waits behind a larger one.
+const MODEST_BYTES: usize = 4 << 20;
+
+/// A room's three shares for replies, each with its size: for those of high priority, for modest ones, and for the rest.
+pub(super) struct Replies([(Arc<Semaphore>, u32); 3]);
+
+impl Replies {
+    pub fn new(room_bytes: u32) -> Self {
+        let sizes = [room_bytes / 2, room_bytes / 4, room_bytes];
+        Self(sizes.map(|bytes| (Semaphore::new(bytes as usize).into(), bytes)))
+    }
+}
 
 /// What one call has reserved for its reply, which at first is nothing.
 pub(crate) struct Reservation {
@@ -29,17 +42,25 @@ impl Reservation {
         Arc::new(Self { place, held: Mutex::default() })
     }
 
-    /// Waits until the reply may have this many bytes. One that is larger than the whole room goes alone.
-    pub async fn grow_to(&self, bytes: usize, deadline: Instant) -> Result<(), Error> {
+    /// Waits until the reply may have this many bytes. One that is larger than its whole share goes alone.
+    pub async fn grow_to(
+        &self,
+        bytes: usize,
+        priority: Priority,
+        deadline: Instant,
+    ) -> Result<(), Error> {
         let room = self.place.room();
         *self.held.lock() = None;
+        let share =
+            if priority == Priority::High { 0 } else { 1 + usize::from(bytes > MODEST_BYTES) };
+        let (free, share_bytes) = &room.replies.0[share];
         let wait = async {
             // One call of each connection waits at a time, so that connections take turns.
-            let _first = self.place.reply_line.lock().await;
-            let bytes = room.max_bytes.min(bytes as u64) as u32;
+            let _first = self.place.reply_lines[share].lock().await;
+            let bytes = bytes.min(*share_bytes as usize) as u32;
             tokio::select! {
                 biased;
-                permit = room.reply_bytes.clone().acquire_many_owned(bytes) => permit.ok(),
+                permit = free.clone().acquire_many_owned(bytes) => permit.ok(),
                 () = room.close_stalled() => None,
             }
         };
@@ -120,21 +141,23 @@ mod tests {
         let (holder, next) = (Arc::new(room.enter()), Reservation::new(room.enter().into()));
         let (first, soon) =
             (Reservation::new(holder.clone()), || Instant::now() + 5 * STALLED_AFTER);
-        first.grow_to(4 * reply.len(), soon()).await.unwrap();
+        first.grow_to(4 * reply.len(), Priority::Low, soon()).await.unwrap();
         let mut pieces = first.pieces(&reply).unwrap();
+        next.grow_to(MODEST_BYTES, Priority::Low, soon()).await.unwrap();
+        next.grow_to(reply.len(), Priority::High, soon()).await.unwrap();
         let read_slowly = async {
             while pieces.next().is_some() {
                 sleep(STALLED_AFTER / 2).await;
             }
         };
         tokio::select! {
-            waited = next.grow_to(1, soon()) => assert!(waited.is_err() && !holder.is_closed()),
+            waited = next.grow_to(reply.len(), Priority::Low, soon()) => assert!(waited.is_err() && !holder.is_closed()),
             () = read_slowly => panic!("the reply has ended"),
         }
         let close = async {
             holder.must_close().await;
             drop(pieces);
         };
-        tokio::join!(next.grow_to(1, soon()), close).0.unwrap();
+        tokio::join!(next.grow_to(reply.len(), Priority::Low, soon()), close).0.unwrap();
     }
 }

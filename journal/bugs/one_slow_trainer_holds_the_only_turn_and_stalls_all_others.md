@@ -1,0 +1,17 @@
+# One job behind a slow link held the only turn
+
+**Status:** fixed for jobs whose batches take under a fifteenth of their timeout
+
+**Found by.** A tester, before [one giver](../turns.md#one-giver) was released.
+
+**How it showed.** A job's batches ran out of time on a link of its own. Another job, beside idle servers, fell from 8.25 batches a second to 0.6. With e7b97da6 it kept 7.76.
+
+**Cause.** The late batches lowered the cluster's one limit to 1, and each held that turn for its whole timeout.
+
+**Fix.** A process needs no turn while its last batch was quick. Under a shared overload that frees nobody for long, since the giver raises its limit until batches take twice that time.
+
+**What is left.** A job whose batches are slower than that still queues behind such a job. A limit for each host, beside the cluster's, was not tried.
+
+**Test.** `pacing.rs::a_batch_without_a_turn_frees_its_process_only_for_as_long_as_all_are_quick`.
+
+**Cost.** A job with much smaller batches than the others' does not queue.
