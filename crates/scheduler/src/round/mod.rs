@@ -471,13 +471,13 @@ impl Round {
                     cx.health.hedged(call.server, call.silence(idle), cx.now);
                     continue;
                 }
-                cx.health.credit.spend();
                 self.terms.has_met_silence |= call.received_bytes == 0;
                 let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
                 self.unassigned.extend(asks.map(|ask| ask.partition));
                 // The silence of a server that seems to be down says nothing about how long the others
-                // take.
+                // take. Nor is it a sign of overload, so an outage does not use up the credit.
                 if !cx.health.opinion(call.server, cx.now).seems_down {
+                    cx.health.credit.spend();
                     cx.health.observe_silence(call.longest_silence(idle));
                 }
                 cx.health.hedged(call.server, call.silence(idle), cx.now);
