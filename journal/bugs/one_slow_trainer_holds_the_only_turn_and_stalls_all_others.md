@@ -12,6 +12,6 @@
 
 **What is left.** A job whose batches are slower than that still queues behind such a job. A limit for each host, beside the cluster's, was not tried.
 
-**Test.** `pacing.rs::a_batch_without_a_turn_frees_its_process_only_for_as_long_as_all_are_quick`.
+**Test.** `pacing.rs::a_batch_without_a_turn_frees_its_process_only_for_as_long_as_all_are_quick`. `server/src/reads/turns.rs::late_batches_of_one_job_leave_a_turn_for_another` is expected to fail, and shows what is left.
 
 **Cost.** A job with much smaller batches than the others' does not queue.

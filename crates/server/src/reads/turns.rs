@@ -169,6 +169,16 @@ mod tests {
         assert_eq!(fourth.standing(), Standing::Queued { is_moving: true });
     }
 
+    /// This bug is open: see journal/bugs/one_slow_trainer_holds_the_only_turn_and_stalls_all_others.md.
+    #[test]
+    #[should_panic(expected = "the other job waits")]
+    fn late_batches_of_one_job_leave_a_turn_for_another() {
+        let (turns, terms) = (Turns::default(), |shape| Some(Terms { shape, first_limit: 2 }));
+        let _slow = turns.ask(Priority::Normal, terms(0));
+        turns.learn(ended(Verdict::Late, 5000));
+        assert!(has_turn(&mut turns.ask(Priority::Normal, terms(1))), "the other job waits");
+    }
+
     #[test]
     fn a_higher_priority_overtakes() {
         let turns = Turns::default();
