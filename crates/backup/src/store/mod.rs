@@ -4,6 +4,8 @@ mod folder;
 mod listing;
 mod medium;
 mod precedence;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::path::Path;
