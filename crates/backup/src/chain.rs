@@ -38,6 +38,13 @@ fn named(objects: Vec<Listed>) -> Vec<Arc<Named>> {
     objects.into_iter().filter_map(named).collect()
 }
 
+/// A store's bases, oldest first. One that has gained the table of strings has the revision of the one before.
+pub async fn list_bases(store: &Store) -> Result<Vec<Arc<Named>>> {
+    let mut bases = named(store.list(BASES, "").await?);
+    bases.sort_by_key(|it| (it.stretch.revision, it.stretch.epochs.len()));
+    Ok(bases)
+}
+
 /// Lists the log from the first of some `starts`.
 async fn list_log(store: &Store, starts: &[String]) -> Result<Vec<Arc<Named>>> {
     let log = named(store.list_from(LOG, starts).await?);
@@ -51,8 +58,7 @@ async fn list_log(store: &Store, starts: &[String]) -> Result<Vec<Arc<Named>>> {
 impl Chain {
     /// All of a store's chains, oldest first.
     pub async fn all(store: &Store) -> Result<Vec<Self>> {
-        let (bases, log) =
-            (named(store.list(BASES, "").await?), list_log(store, &[String::new()]).await?);
+        let (bases, log) = (list_bases(store).await?, list_log(store, &[String::new()]).await?);
         Ok((0..bases.len()).map(|at| Self::new(&bases[at], bases.get(at + 1), &log)).collect())
     }
 
@@ -62,7 +68,7 @@ impl Chain {
 
     /// The same, and sooner if the log ends at about this `revision`.
     pub async fn newest_near(store: &Store, revision: u64) -> Result<Option<Self>> {
-        let Some(base) = named(store.list(BASES, "").await?).pop() else { return Ok(None) };
+        let Some(base) = list_bases(store).await?.pop() else { return Ok(None) };
         let first = base.stretch.revision;
         let step = LEAST_REVISIONS.max(revision.saturating_sub(first) / STRETCHES);
         let starts = (first..=revision.max(first)).step_by(step as usize).map(Stretch::prefix);

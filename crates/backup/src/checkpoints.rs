@@ -73,6 +73,7 @@ impl Copier {
                 }
                 Err(error) => return Err(error),
                 Ok(()) => {
+                    self.cluster.give_back(place).await;
                     self.store.put_message(&folder.manifest(&checkpoint), encoded).await?;
                     return Ok((checkpoint, mark));
                 }

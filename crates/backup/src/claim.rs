@@ -23,9 +23,7 @@ impl Store {
                 // A second write shows whether the store heeds the condition.
                 let is_decided = match put().await {
                     Ok(true) => matches!(put().await, Ok(false)),
-                    Ok(false) if !matches!(error.downcast_ref(), Some(Broken(_, "damaged"))) => {
-                        true
-                    }
+                    Ok(false) if !Broken::is_damage(&error) => true,
                     Ok(false) | Err(_) => {
                         self.put(HISTORY, contents.clone()).await.map(|()| false)?
                     }

@@ -6,19 +6,25 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use shoal_catalog::{Command, Outcome, WriteId};
 use shoal_graph::{FileEntry, GraphId, Pages, PartitionId, Span};
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::MAX_PARTS_MESSAGE_BYTES;
 use shoal_protocol::proto::backup_client::BackupClient;
-use shoal_protocol::proto::{AskBackupRequest, LendRequest, ReadPartsRequest, ReadSpanRequest};
+use shoal_protocol::proto::{
+    AskBackupRequest, GiveBackRequest, LendRequest, ReadPartsRequest, ReadSpanRequest,
+};
 use shoal_protocol::{Channel, ClusterMap, Dialer};
 use shoal_wire::{decode, encode};
+use tokio::time::timeout;
 use tonic::{Code, Status};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::persist::{CALL_TIMEOUT, HEDGE, Lacking, Refused, ask_any};
+
+const GIVING_BACK: Duration = Duration::from_millis(100);
 
 /// A partition of a graph.
 pub type Place = (GraphId, PartitionId);
@@ -95,6 +101,17 @@ impl Cluster {
         let reply =
             self.call_any(self.replicas(place), (self.patience.max(CALL_TIMEOUT), 1), call).await?;
         Ok((reply.manifest, reply.mark.parse()?))
+    }
+
+    /// Ends the loans of a partition's checkpoints, which hold up its purges. If that fails, they run out by themselves.
+    pub async fn give_back(&self, place: Place) {
+        let request = GiveBackRequest { graph: place.0.0, partition: place.1.0 };
+        let clients = self.replicas(place).into_iter().flat_map(|it| self.client(&it));
+        let calls = clients.map(|mut it| {
+            tokio::spawn(timeout(CALL_TIMEOUT, async move { it.give_back(request).await }))
+        });
+        // A silent server does not hold up the base.
+        timeout(GIVING_BACK, join_all(calls)).await.ok();
     }
 
     /// The span of a file that begins at `offset`, from a replica in which all its pages match their checksums.

@@ -31,7 +31,7 @@ impl Earlier {
             return Ok(Self { stored, ..Self::default() });
         };
         let base: Base = match store.get_message(&chain.base.object.name).await {
-            Err(error) if error.is::<Broken>() => {
+            Err(error) if Broken::is_damage(&error) => {
                 bail!(Refused(format!("{error}: delete it, and run this again")))
             }
             base => base?,

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::chain::{Named, list_bases};
 use crate::objects::{BASES, Base, Checkpoint, Folder, KEYS, LOG, PARTS, Stretch};
 use crate::store::{Broken, Listed, Names, Store};
 
@@ -25,12 +27,11 @@ struct Uses {
 
 /// Deletes what no restore to a moment within `keep` needs, and returns how many objects that was.
 pub async fn expire(store: &Store, keep: Duration) -> Result<usize> {
-    let mut expired = store.list(BASES, "").await?;
-    expired.retain(|it| Stretch::parse(&it.name).is_some());
-    let kept =
-        expired.split_off(expired.iter().take_while(|it| it.age >= keep).count().saturating_sub(1));
+    let bases = list_bases(store).await?;
+    let old = bases.iter().take_while(|it| it.object.age >= keep).count();
+    let (expired, kept) = bases.split_at(old.saturating_sub(1));
     let Some((oldest, newest)) = kept.first().zip(kept.last()) else { return Ok(0) };
-    let folders = match uses(store, &kept, &expired).await {
+    let folders = match uses(store, kept, expired).await {
         // A base that is kept may need any file, if the list of its own cannot be read.
         Err(error) if error.is::<Broken>() => {
             bail!("nothing was deleted, since {error}: delete the base that names it, in {BASES}/")
@@ -39,13 +40,12 @@ pub async fn expire(store: &Store, keep: Duration) -> Result<usize> {
     };
     // A base goes before what it needs.
     let mut count = expired.len();
-    store.delete(expired.into_iter().map(|it| it.name).collect()).await?;
-    let thin = |(folder, uses)| thin_folder(store, folder, uses, newest.age + ABANDONED);
+    store.delete(expired.iter().map(|it| it.object.name.clone()).collect()).await?;
+    let thin = |(folder, uses)| thin_folder(store, folder, uses, newest.object.age + ABANDONED);
     let thinned = stream::iter(folders).map(thin).buffer_unordered(FOLDERS_AT_ONCE);
     count += thinned.try_fold(0, async |sum, it| Ok(sum + it)).await?;
-    let first = Stretch::parse(&oldest.name).map_or(0, |it| it.revision);
     for folder in [LOG, PARTS, KEYS] {
-        count += delete_before(store, folder, first).await?;
+        count += delete_before(store, folder, oldest.stretch.revision).await?;
     }
     Ok(count)
 }
@@ -53,18 +53,18 @@ pub async fn expire(store: &Store, keep: Duration) -> Result<usize> {
 /// It fails unless the manifests of the kept bases can all be read.
 async fn uses(
     store: &Store,
-    kept: &[Listed],
-    expired: &[Listed],
+    kept: &[Arc<Named>],
+    expired: &[Arc<Named>],
 ) -> Result<BTreeMap<Folder, Uses>> {
     let mut all = BTreeMap::<_, Uses>::new();
-    for object in kept {
+    for Named { object, .. } in kept.iter().map(Arc::as_ref) {
         let base: Base = store.get_message(&object.name).await?;
         let reads = stream::iter(base.checkpoints()).map(|(folder, it)| store.manifest(folder, it));
         reads.buffer_unordered(FOLDERS_AT_ONCE).map_ok(drop).try_collect::<()>().await?;
         base.checkpoints()
             .for_each(|(folder, it)| all.entry(folder).or_default().kept.push(it.clone()));
     }
-    for object in expired {
+    for Named { object, .. } in expired.iter().map(Arc::as_ref) {
         let base: Base = match store.get_message(&object.name).await {
             Err(error) if error.is::<Broken>() => continue,
             base => base?,

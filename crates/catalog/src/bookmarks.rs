@@ -17,6 +17,7 @@ use shoal_protocol::bookmarks::{
 };
 use shoal_protocol::history::Mark;
 
+use crate::backups::Tracked;
 use crate::{Digest, Refusal, State};
 
 const MAX_BOOKMARKS: usize = 10_000;
@@ -37,8 +38,8 @@ pub struct BookmarkMove {
 shoal_wire::message! { BookmarkMove { 1: name, 2: from, 3: to } }
 
 #[derive(Clone, Default)]
-pub(crate) struct Bookmarks(BTreeMap<String, Vec<u8>>);
-shoal_wire::newtype! { Bookmarks(BTreeMap<String, Vec<u8>>) }
+pub(crate) struct Bookmarks(Tracked<String, Vec<u8>>);
+shoal_wire::newtype! { Bookmarks(Tracked<String, Vec<u8>>) }
 
 impl FromIterator<(String, Vec<u8>)> for Bookmarks {
     fn from_iter<I: IntoIterator<Item = (String, Vec<u8>)>>(entries: I) -> Self {
@@ -47,9 +48,14 @@ impl FromIterator<(String, Vec<u8>)> for Bookmarks {
 }
 
 impl Bookmarks {
-    /// All that it holds, ascending.
-    pub fn entries(&self) -> impl Iterator<Item = (&String, &Vec<u8>)> {
-        self.0.iter()
+    /// All that it holds.
+    pub fn entries(&self) -> &Tracked<String, Vec<u8>> {
+        &self.0
+    }
+
+    /// See [`Tracked::track`].
+    pub fn track(&mut self, is_noted: bool) {
+        self.0.track(is_noted);
     }
 
     pub fn get(&self, name: &str) -> &[u8] {
@@ -57,7 +63,7 @@ impl Bookmarks {
     }
 
     pub fn all(&self) -> BTreeMap<String, Vec<u8>> {
-        let mut all = self.0.clone();
+        let mut all = BTreeMap::clone(&self.0);
         all.remove(IMPORTED);
         all
     }
@@ -74,7 +80,7 @@ impl Bookmarks {
     /// Takes the value from `before` of each bookmark that is not here, and deletes those that are empty.
     pub fn inherit(&mut self, before: Self) {
         let changed = std::mem::replace(&mut self.0, before.0);
-        self.0.extend(changed);
+        self.0.extend(BTreeMap::clone(&changed));
         self.0.retain(|_, value| !value.is_empty());
     }
 
@@ -97,8 +103,9 @@ impl Bookmarks {
 
     /// Notes that the newest epoch of `state` holds a write that no other bookmark stands for.
     pub fn note_write(&mut self, state: &State) {
-        let own = state.schema().map(|schema| writes_of(schema.graph));
-        self.0.extend(own.map(|name| (name, state.mark().to_string().into())));
+        if let Some(schema) = state.schema() {
+            self.0.insert(writes_of(schema.graph), state.mark().to_string().into());
+        }
     }
 
     /// The name of one of the `other` bookmarks that these, of the graph `state`, are not proved to have reached.

@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import tarfile
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -12,7 +13,7 @@ import pytest
 
 import shoal
 from backups import back_up, following, restore, verify, wait_for_backup
-from cluster import eventually
+from cluster import ROOT, eventually
 from hazards import small_disks
 from servers import command
 
@@ -145,24 +146,36 @@ def test_every_listed_epoch_has_its_strings(servers: Any, tmp_path: Path) -> Non
         eventually(lambda: [*tmp_path.glob("partitions/0.0/manifest_*")])
         erased = graph.erase(["a"], wait=False).epoch
         eventually(lambda: [*tmp_path.glob("log/*_*_1-2")])
-        # The strings' checkpoint is then of a later epoch than their erasure.
         last = graph.write(src=["c"], dst=["shop"], create_missing=True).epoch
         obstacle.unlink()
         wait_for_backup(cluster, last)
     assert verify(tmp_path) == [(erased, last)]
 
 
+def test_so_has_that_of_an_earlier_release(servers: Any, tmp_path: Path) -> None:
+    """e7b97da6 listed the epochs 1 to 4 of this backup, in which epoch 3 erases the node `a`."""
+    with tarfile.open(ROOT / "python/tests/old_backups/erased-during-its-base.tar.gz") as files:
+        files.extractall(tmp_path, filter="data")
+    cluster, store = servers(1).up(), tmp_path / "backup"
+    assert verify(store) == [(3, 4)]
+    assert "does not cover" in cluster.command("restore", "--from", store, "--epoch", 2).stderr
+    graph = restore(cluster, store, "default")
+    assert set(graph.names(graph.sample(["shop"], [-1]).n_id)) == {"shop", "b", "c"}
+
+
 def test_a_chain_gains_its_table_of_strings(servers: Any, tmp_path: Path) -> None:
     pays = "account", "pays", "account"
     cluster, graph = served(servers, edges={pays: {"src": [0], "dst": [1]}})
+    first = graph.write(edges={pays: {"src": [0], "dst": [1]}}).epoch
     with following(cluster, tmp_path):
-        wait_for_backup(cluster, 1)
-        before = graph.write(edges={pays: {"src": [0], "dst": [1]}}).epoch
+        wait_for_backup(cluster, first)
+        # The name of the second base then sorts before that of the first.
+        before = max(graph.write(edges={pays: {"src": [0], "dst": [1]}}).epoch for _ in range(10))
         wait_for_backup(cluster, before)
         graph.add_node_type("device", dim=1, string_ids=True)
         phone = {"ids": ["phone"], "x": np.ones((1, 1), np.float32)}
         wait_for_backup(cluster, last := graph.write(nodes={"device": phone}).epoch)
-    assert verify(tmp_path) == [(1, last)]
+    assert verify(tmp_path) == [(first, last)]
     assert len([*tmp_path.glob("partitions/0.0/manifest_*")]) == 1
     assert restore(cluster, tmp_path, "new").features(("device", ["phone"])).x.item() == 1
     assert restore(cluster, tmp_path, "old", "--epoch", before).node_types == ["account"]
@@ -244,3 +257,10 @@ def test_an_address_of_another_cluster_is_passed_over(servers: Any, tmp_path: Pa
     assert command("backup", "--cluster", both, "--to", tmp_path).returncode == 0
     assert command("restore", "--cluster", both, "--from", tmp_path, "--graph=copy").returncode == 0
     assert cluster.connect(graph="copy").num_edges == last
+
+
+def test_a_finished_backup_holds_up_no_erasure(servers: Any, tmp_path: Path) -> None:
+    cluster, graph = served(servers)
+    back_up(cluster, tmp_path)
+    # A checkpoint that is not given back stays lent for 30 s.
+    assert graph.erase([1], timeout=25).found == 1

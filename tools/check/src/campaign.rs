@@ -36,6 +36,10 @@ pub struct Campaign {
     pub readers: bool,
     /// Whether their servers are in zones.
     pub zones: bool,
+    /// Whether the graphs are restored from backups before the first fault.
+    pub restored: bool,
+    /// Where backups follow them to, if anywhere.
+    pub backup_to: Option<String>,
     /// Extra time that is added to every time limit, for a machine too busy to meet them.
     pub slack: Duration,
 }
@@ -80,6 +84,8 @@ impl Campaign {
             variant: self.variant,
             readers: self.readers,
             zones: self.zones,
+            restored: self.restored,
+            backup_to: self.backup_to.as_deref(),
             slack: self.slack,
         };
         let records = trial.run()?;

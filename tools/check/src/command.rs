@@ -89,6 +89,17 @@ struct Local {
     /// Put the servers in three zones, and add the loss of a zone to the faults.
     #[arg(long)]
     zones: bool,
+    // This also checks that a restored graph is an ordinary one, and has no measured gain. It is off so that a seed keeps
+    // playing the same graph. Turn it on after a change to backups or to a replica's files. See journal/backups.md.
+    /// Before the first fault, drop the graph and restore it from a backup.
+    #[arg(long, conflicts_with = "erasures")]
+    restored: bool,
+    // This also checks a following backup, and has no measured gain. It is off so that a seed keeps playing the same load.
+    // Turn it on after a change to backups or to what the servers keep for them. See journal/backups.md.
+    /// Have a backup follow the graph, below this folder or URL, and restore the graph from it after the last fault. Every
+    /// epoch that its status shows must be in it. The backups are left there.
+    #[arg(long, value_name = "URL", conflicts_with = "erasures")]
+    backup_to: Option<String>,
     // This also checks compaction with many tables, and has no measured gain. It is off because it makes each
     // seed about half a minute longer. Turn it on after a change to storage. See journal/many-tables.md.
     /// First write a dozen groups of features to another cluster, while its servers are restarted in turn. Its
@@ -201,6 +212,8 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
         variant: args.variant(),
         readers: local.readers,
         zones,
+        restored: local.restored,
+        backup_to: local.backup_to.clone(),
         slack,
     };
     campaign.run(|run| eprintln!("{}", run.headline()))

@@ -19,7 +19,7 @@ use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
 use crate::erasures::Eraser;
-use crate::faults::{self, PendingRestore, PlannedFault, Rig};
+use crate::faults::{self, Follower, PendingRestore, PlannedFault, Rig};
 use crate::load::{self, Earlier, Recorder};
 use crate::record::{Contents, Failure, Import, Kind, Service};
 use crate::timed::{FEEDS, TIMELINE, TimeRules};
@@ -79,6 +79,10 @@ pub struct Trial<'a> {
     pub readers: bool,
     /// Whether its servers are in zones.
     pub zones: bool,
+    /// Whether the graph is restored from a backup before the first fault.
+    pub restored: bool,
+    /// If set, a backup to a place below this follows the graph, which is restored from that after the last fault.
+    pub backup_to: Option<&'a str>,
     /// Extra time that is added to every time limit.
     pub slack: Duration,
 }
@@ -113,13 +117,16 @@ impl Trial<'_> {
             .then(|| Eraser::import(&address, self.seed, self.variant.timed, &recorder))
             .transpose()?;
         rig.prepare()?;
-        let (mut planned_faults, mut records, mut earlier) =
-            (planned_faults.into_iter(), Vec::new(), Earlier::default());
+        let (first, last) =
+            (self.restored.then_some(Step::FromBackup), self.backup_to.map(|_| Step::FromBackup));
+        let mut steps =
+            first.into_iter().chain(planned_faults.into_iter().map(Step::Fault)).chain(last);
+        let (mut records, mut earlier) = (Vec::new(), Earlier::default());
         loop {
-            let mut pending = None;
+            let (mut pending, mut follower) = (None, self.follower(&address, records.len())?);
             earlier = load::run(&address, &import, &recorder, earlier, || {
                 let folders = rig.folders();
-                let mut inflict = || inflict_until_restore(&mut rig, &mut planned_faults);
+                let mut inflict = || inflict_until_restore(&mut rig, &mut steps, follower.as_mut());
                 let inflicted = match &eraser {
                     Some(it) => it.beside(inflict, &folders),
                     None => inflict(),
@@ -130,6 +137,9 @@ impl Trial<'_> {
                 }
                 std::thread::sleep(CALM);
             })?;
+            if let Some(Err(error)) = follower.as_mut().map(Follower::finish) {
+                recorder.incident(format!("{error:#}"));
+            }
             if pending.is_none() {
                 rig.look_for_panics();
             }
@@ -138,7 +148,12 @@ impl Trial<'_> {
             pending.inspect(|it| recorder.go_back(&record, it.epoch, it.is_known()));
             records.push(record);
             let node = import.owners.keys().next().copied().unwrap_or_default();
-            match pending.map(|pending| rig.restore(pending, node)) {
+            let restore =
+                |pending: PendingRestore| match follower.filter(|_| pending.is_from_backup()) {
+                    Some(follower) => rig.restore_from_backup(&follower, pending.epoch),
+                    None => rig.restore(pending, node),
+                };
+            match pending.map(restore) {
                 Some(Ok(())) => {}
                 Some(Err(error)) => {
                     give_up(&recorder, &error);
@@ -149,14 +164,37 @@ impl Trial<'_> {
             }
         }
     }
+
+    /// Starts the backup of the history with this number, if it needs one.
+    fn follower(&self, address: &str, history: usize) -> anyhow::Result<Option<Follower>> {
+        let folder = (self.restored && history == 0).then(|| self.dir.to_string_lossy());
+        let Some(place) = self.backup_to.or(folder.as_deref()) else { return Ok(None) };
+        // The place may have the backups of an earlier run.
+        let name = format!("backup-{}-{history}-{:08x}", self.seed, rand::random::<u32>());
+        let (store, log) = (
+            format!("{}/{name}", place.trim_end_matches('/')),
+            self.dir.join(format!("{name}.log")),
+        );
+        Follower::start(self.program, address, store, &log).map(Some)
+    }
+}
+
+enum Step {
+    Fault(PlannedFault),
+    /// The graph is lost, and is restored from its backup.
+    FromBackup,
 }
 
 fn inflict_until_restore(
     rig: &mut Rig,
-    planned_faults: &mut impl Iterator<Item = PlannedFault>,
+    steps: &mut impl Iterator<Item = Step>,
+    follower: Option<&mut Follower>,
 ) -> anyhow::Result<Option<PendingRestore>> {
-    for planned in planned_faults {
+    for step in steps {
         std::thread::sleep(CALM);
+        let Step::Fault(planned) = step else {
+            return rig.give_up_graph(follower.context("the graph has no backup")?).map(Some);
+        };
         if let Some(restore) = rig.inflict(planned)? {
             return Ok(Some(restore));
         }

@@ -44,6 +44,13 @@ const LEAST_FOLDER_BYTES_PER_S: f64 = 256e3;
 #[error("the backup's object {0} is {1}")]
 pub(crate) struct Broken(pub String, pub &'static str);
 
+impl Broken {
+    /// Whether an error is that of an object which is there, and is not what was written.
+    pub fn is_damage(error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref(), Some(Self(_, "damaged")))
+    }
+}
+
 /// Where a backup is kept. A clone is cheap.
 #[derive(Clone)]
 pub struct Store {

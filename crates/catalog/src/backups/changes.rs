@@ -3,6 +3,8 @@
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
+use super::Tracked;
+
 /// The new value of each key that has changed, which is `None` if it was removed. The changes since an empty map
 /// are the map itself.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,6 +37,13 @@ impl<K: Clone + Ord, V: Clone + PartialEq> Changes<K, V> {
         Self { values }
     }
 
+    /// The same, by looking only at the keys that have been touched since the two were equal.
+    pub fn until_tracked(&self, now: &Tracked<K, V>) -> Self {
+        let Some(touched) = now.touched() else { return self.until(now.iter()) };
+        let changed = touched.iter().filter(|&key| self.get(key) != now.get(key));
+        Self { values: changed.map(|key| (key.clone(), now.get(key).cloned())).collect() }
+    }
+
     /// Adds later changes. A map that `is_whole` need not remember what was removed.
     pub fn add(&mut self, later: Self, is_whole: bool) {
         for (key, value) in later.values {
@@ -63,7 +72,41 @@ impl<K: Clone + Ord, V: Clone + PartialEq> Changes<K, V> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
+
+    thread_local!(static COMPARISONS: Cell<usize> = const { Cell::new(0) });
+
+    #[derive(Clone, Debug, Default)]
+    struct Counted(u32);
+
+    impl PartialEq for Counted {
+        fn eq(&self, other: &Self) -> bool {
+            COMPARISONS.set(COMPARISONS.get() + 1);
+            self.0 == other.0
+        }
+    }
+
+    #[test]
+    fn only_the_keys_that_were_touched_are_compared_and_no_change_is_missed() {
+        let mut map = Tracked::from_iter((0..1000).map(|it| (it, Counted(it))));
+        let mut sum = Changes::<u32, Counted>::default().until_tracked(&map);
+        for is_bypassed in [false, true] {
+            map.track(true);
+            map.value_mut(500).0 += 1;
+            map.insert(2000, Counted(7));
+            map.pop_through(&9).unwrap();
+            if is_bypassed {
+                map.remove(&600);
+            }
+            COMPARISONS.set(0);
+            let changes = sum.until_tracked(&map);
+            assert_eq!(COMPARISONS.get() <= 3, !is_bypassed);
+            assert_eq!(changes, sum.until(map.iter()));
+            sum.add(changes, true);
+        }
+    }
 
     #[test]
     fn changes_lead_from_any_map_to_any_other_also_when_they_are_added_and_encoded() {

@@ -13,6 +13,7 @@ mod followers;
 mod note;
 mod resumption;
 mod stores;
+mod tracked;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub use self::note::Note;
 pub use self::resumption::Resume;
 pub(crate) use self::resumption::Resumption;
 pub use self::stores::Stores;
+pub(crate) use self::tracked::Tracked;
 pub use crate::keys::{Key, LIFETIME as KEY_LIFETIME};
 use crate::{EpochRecord, Time};
 

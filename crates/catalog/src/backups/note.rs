@@ -1,7 +1,8 @@
 //! All that a restored graph takes from the catalog of its original.
 //!
-//! Notes are made by comparing the catalog with the sum of the earlier ones, and never from commands. So a new
-//! command cannot be missed. Every struct on the way is taken apart without `..`, so neither can a new field.
+//! Notes are made by comparing the catalog with the sum of the earlier ones, and never from commands. Of the large tables,
+//! only the keys that have been [touched](super::Tracked) are compared. So a new command cannot be missed.
+//! Every struct on the way is taken apart without `..`, so neither can a new field.
 
 use shoal_protocol::bookmarks::{PARENT, writes_of};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;

@@ -22,6 +22,7 @@ use shoal_types::{Time, Timed, format_span, format_time};
 use self::feeds::Feed;
 pub(crate) use self::noted::ClockNote;
 use crate::Refusal;
+use crate::backups::Tracked;
 
 /// The worst lateness is remembered for between one and two such periods.
 const LATELY: Duration = Duration::from_secs(60);
@@ -57,10 +58,10 @@ pub(crate) struct Clock {
     /// Whether feeds have ever been declared.
     pub has_had_feeds: bool,
     /// The edges of the writes that end after `now`, by the time at which they end, and their sum.
-    ahead: BTreeMap<Time, u64>,
+    ahead: Tracked<Time, u64>,
     ahead_edges: u64,
     /// The same for the bytes of their rows.
-    ahead_rows: BTreeMap<Time, u64>,
+    ahead_rows: Tracked<Time, u64>,
     ahead_bytes: u64,
     late_writes: u64,
     /// The worst lateness since `period`, and that in the period before.
@@ -140,7 +141,7 @@ impl Clock {
         }
         self.note_progress(name, times.latest, now);
         self.latest = self.latest.max(times.latest);
-        *self.ahead.entry(times.latest).or_default() += edges;
+        *self.ahead.value_mut(times.latest) += edges;
         self.ahead_edges += edges;
         self.follow(now);
     }
@@ -156,11 +157,11 @@ impl Clock {
     /// Moves forward to a time, whatever the feeds have reached.
     pub fn move_to(&mut self, to: Time) {
         (self.now, self.latest) = (self.now.max(to), self.latest.max(to));
-        while let Some(passed) = self.ahead.first_entry().filter(|it| *it.key() <= self.now) {
-            self.ahead_edges -= passed.remove();
+        while let Some(passed) = self.ahead.pop_through(&self.now) {
+            self.ahead_edges -= passed;
         }
-        while let Some(passed) = self.ahead_rows.first_entry().filter(|it| *it.key() <= self.now) {
-            self.ahead_bytes -= passed.remove();
+        while let Some(passed) = self.ahead_rows.pop_through(&self.now) {
+            self.ahead_bytes -= passed;
         }
     }
 

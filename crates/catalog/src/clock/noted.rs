@@ -7,7 +7,7 @@ use shoal_types::Time;
 use super::Clock;
 use super::copies::PAUSED;
 use super::feeds::Feed;
-use crate::backups::Changes;
+use crate::backups::{Changes, Tracked};
 
 /// A clock, with the changes to its large tables in place of those. It has no catalog times, which mean nothing in
 /// another catalog.
@@ -20,6 +20,14 @@ pub(crate) struct ClockNote {
 }
 shoal_wire::message! { ClockNote { 1: rest, 2: feeds, 3: ahead, 4: ahead_rows } }
 
+impl Clock {
+    /// See [`Tracked::track`].
+    pub fn track(&mut self, is_noted: bool) {
+        self.ahead.track(is_noted);
+        self.ahead_rows.track(is_noted);
+    }
+}
+
 impl ClockNote {
     /// What has changed between this, which must be whole, and `clock`. Any field that is not named here is carried
     /// as it is, so a new one needs a line only if it is large or a catalog time.
@@ -27,12 +35,12 @@ impl ClockNote {
         let timeless = |&feed| Feed { active: crate::Time(0), loading: None, ..feed };
         Self {
             feeds: self.feeds.until(clock.feeds.iter().map(|(name, it)| (name, timeless(it)))),
-            ahead: self.ahead.until(&clock.ahead),
-            ahead_rows: self.ahead_rows.until(&clock.ahead_rows),
+            ahead: self.ahead.until_tracked(&clock.ahead),
+            ahead_rows: self.ahead_rows.until_tracked(&clock.ahead_rows),
             rest: Clock {
                 feeds: BTreeMap::new(),
-                ahead: BTreeMap::new(),
-                ahead_rows: BTreeMap::new(),
+                ahead: Tracked::default(),
+                ahead_rows: Tracked::default(),
                 filled_until: clock.filled_until.clone(),
                 // These two are about the last minutes before `period`.
                 lateness: 0,

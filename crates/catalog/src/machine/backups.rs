@@ -110,7 +110,7 @@ impl Catalog {
             unfinished: (unfinished != sum.unfinished.as_deref().unwrap_or_default())
                 .then(|| unfinished.to_vec()),
             pins: sum.pins.until(pins),
-            bookmarks: sum.bookmarks.until(bookmarks.entries()),
+            bookmarks: sum.bookmarks.until_tracked(bookmarks.entries()),
             rows: sum.rows.until(register.counts()),
             prolonged_keys: sum.prolonged_keys.until(keys.prolonged_at(now)),
         }
@@ -161,6 +161,10 @@ impl Catalog {
     pub(super) fn tend_backups(&mut self) {
         self.note_for_backups();
         self.followers.expire(self.state.now, self.state.log.base);
+        // The next note is made from these tables' touched keys, unless the sum of the notes has just been dropped.
+        let is_noted = self.followers.stored().is_some() && self.followers.sum().is_whole;
+        self.bookmarks.track(is_noted);
+        self.clock.iter_mut().for_each(|clock| clock.track(is_noted));
         if self.state.layout.has(Level::BACKUP_STORES) {
             self.state.stores.needed_after = self.followers.stored();
         }

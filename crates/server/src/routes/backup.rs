@@ -9,8 +9,8 @@ use shoal_protocol::Error;
 use shoal_protocol::history::Mark;
 use shoal_protocol::proto::backup_server::Backup;
 use shoal_protocol::proto::{
-    AskBackupReply, AskBackupRequest, LendReply, LendRequest, ReadPartsReply, ReadPartsRequest,
-    ReadSpanReply, ReadSpanRequest, WorkerInput, WorkerOutput,
+    AskBackupReply, AskBackupRequest, GiveBackReply, GiveBackRequest, LendReply, LendRequest,
+    ReadPartsReply, ReadPartsRequest, ReadSpanReply, ReadSpanRequest, WorkerInput, WorkerOutput,
 };
 use shoal_types::{Epoch, GraphId, PartitionId};
 use shoal_wire::Wire;
@@ -18,7 +18,9 @@ use tonic::{Request, Response, Status, Streaming, async_trait};
 
 use super::deadline;
 use crate::import_worker::Replies;
-use crate::peers::messages::{self, Fetch, FoundPages, Lend, Question, ReadPages, encode};
+use crate::peers::messages::{
+    self, EndLoans, Fetch, FoundPages, Lend, Question, ReadPages, encode,
+};
 use crate::replicas::Replicas;
 use crate::server::Server;
 
@@ -90,6 +92,15 @@ impl Backup for Server {
             manifest,
             mark: state.layout.lineage.mark(epoch.max(through.epoch)).to_string(),
         }))
+    }
+
+    async fn give_back(
+        &self,
+        request: Request<GiveBackRequest>,
+    ) -> Result<Response<GiveBackReply>, Status> {
+        let GiveBackRequest { graph, partition } = request.into_inner();
+        self.ask_replicas(graph, EndLoans { partition: PartitionId(partition) }).await?;
+        Ok(Response::new(GiveBackReply {}))
     }
 
     async fn read_span(

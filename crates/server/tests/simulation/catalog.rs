@@ -52,6 +52,11 @@ impl Consensus {
         self.queue.lock().iter_mut().for_each(|(command, _)| change(command));
     }
 
+    /// Puts a catalog that has no cluster in place of this one.
+    pub fn forget_all(&self) {
+        *self.catalog.lock() = Catalog::default();
+    }
+
     pub fn release(&self) {
         *self.holds.lock() = None;
         self.proposed.notify_one();

@@ -3,8 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use shoal_catalog::Command;
-use shoal_graph::{EdgeData, Manifest, SegmentWriter};
+use shoal_catalog::backups::{PageRequest, Resume};
+use shoal_catalog::{Command, Outcome};
+use shoal_graph::{EdgeData, Manifest, Order, SegmentWriter};
 use shoal_protocol::Error;
 use shoal_protocol::proto::UploadChunk;
 use shoal_types::{Epoch, NodeId, PartitionId};
@@ -41,6 +42,60 @@ impl World {
         for partition in self.partitions() {
             let built = self.build_with(partition, &fill);
             for id in self.replicas_of(partition).into_iter().filter(|&id| Some(id) != left_out) {
+                self.upload(id, &built).await.unwrap();
+            }
+        }
+        self.commit_import().await.unwrap();
+    }
+
+    /// Destroys the cluster, and restores its graph into a new one as a backup does. Call it while no write is under way.
+    pub async fn restore_from_backup(self: &Arc<Self>) {
+        self.catch_up().await;
+        let mut files = Vec::new();
+        for partition in self.partitions() {
+            let replica = self.serving(self.replicas_of(partition)[0], partition).unwrap();
+            let (horizon, pins) = (self.state().horizon, self.state().pinned());
+            replica.order(Order {
+                number: replica.last_order() + 1,
+                horizon,
+                pins,
+                work: None,
+                saves_former: true,
+            });
+            while replica.take_step(&mut |_| ()).unwrap() {}
+            let checkpoint = replica.checkpoint();
+            let mut manifest = checkpoint.manifest().clone();
+            (manifest.save, manifest.uploaded_as) = Default::default();
+            let read = |file| std::fs::read(checkpoint.path(file)).unwrap();
+            files.push(Built {
+                files: checkpoint.manifest().files.iter().map(read).collect(),
+                manifest,
+            });
+        }
+        self.ids().for_each(|id| self.kill(id));
+        let page = self.decide(Command::ReadPage(PageRequest::default())).await;
+        let Ok(Outcome::Page(mut page)) = page else { panic!("{page:?}") };
+        let note = page.notes.remove(0);
+        let Ok(Outcome::Keys(keys)) = self.decide(Command::ReadKeys(note.position())).await else {
+            panic!()
+        };
+
+        self.ids().for_each(|id| self.wipe(id));
+        // Whatever the old servers have sent arrives meanwhile.
+        sleep(TIMEOUT).await;
+        self.consensus.forget_all();
+        self.found().await;
+        let schema = note.schema().unwrap().clone();
+        self.decide(Command::BeginImport { schema: schema.clone(), fingerprint: 0, width: 0 })
+            .await
+            .unwrap();
+        for step in Resume::steps(&note, &keys) {
+            self.decide(Command::Resume(step)).await.unwrap();
+        }
+        sleep(TIMEOUT / 50).await;
+        for mut built in files {
+            built.manifest.schema = schema.clone();
+            for id in self.replicas_of(built.manifest.partition) {
                 self.upload(id, &built).await.unwrap();
             }
         }

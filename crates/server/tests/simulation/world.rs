@@ -96,10 +96,7 @@ pub fn simulate(
         });
         world.spawn(world.clone().run_catalog());
         let life = async {
-            let addresses = (0..servers).map(|id| format!("server{id}")).collect();
-            world.decide(Command::Found { cluster: ClusterId(1), addresses }).await.unwrap();
-            world.ids().for_each(|id| world.start(id));
-            world.until("all start", || world.ids().all(|id| world.started(id).is_some())).await;
+            world.found().await;
             script(&world).await;
         };
         tokio::select! {
@@ -113,6 +110,14 @@ pub fn simulate(
 }
 
 impl World {
+    /// Founds the cluster, and starts its servers.
+    pub async fn found(self: &Arc<Self>) {
+        let addresses = self.ids().map(|id| format!("server{id}")).collect();
+        self.decide(Command::Found { cluster: ClusterId(1), addresses }).await.unwrap();
+        self.ids().for_each(|id| self.start(id));
+        self.until("all start", || self.ids().all(|id| self.started(id).is_some())).await;
+    }
+
     pub fn ids(&self) -> Range<usize> {
         0..self.machines.len()
     }

@@ -4,6 +4,7 @@
 //! become healthy again by itself. This module says what each fault consists of, and [`shoal_injector`]
 //! causes it. Only the parts of the injector that need no root are used.
 
+mod backups;
 mod compound;
 mod feeds;
 mod limits;
@@ -20,6 +21,7 @@ use rand::seq::SliceRandom;
 use strum::VariantArray;
 
 use crate::timed::Pace;
+pub use backups::Follower;
 pub use restores::PendingRestore;
 pub use rig::Rig;
 pub use zones::ZONES;

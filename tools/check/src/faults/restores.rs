@@ -29,7 +29,8 @@ const STANDSTILL: Duration = Duration::from_secs(5);
 /// A restore whose copies have been taken.
 #[derive(Clone, Copy)]
 pub struct PendingRestore {
-    fault: Fault,
+    /// It is `None` if the graph is to be restored from its backup.
+    fault: Option<Fault>,
     /// The server that keeps its disk and its process.
     spared: Option<usize>,
     /// The newest epoch in the copies.
@@ -37,10 +38,19 @@ pub struct PendingRestore {
 }
 
 impl PendingRestore {
+    pub(super) fn from_backup(epoch: Epoch) -> Self {
+        Self { fault: None, spared: None, epoch }
+    }
+
+    /// Whether it is for [`Rig::restore_from_backup`].
+    pub fn is_from_backup(self) -> bool {
+        self.fault.is_none()
+    }
+
     /// Whether the cluster can tell that it was restored, and so must give its history a new name. It
     /// cannot if whole disk images were put back, which looks like a restart, and `shoal restore` is not run.
     pub fn is_known(self) -> bool {
-        self.fault != Fault::ImagesPutBack || self.spared.is_some()
+        self.fault != Some(Fault::ImagesPutBack) || self.spared.is_some()
     }
 }
 
@@ -58,7 +68,7 @@ impl Rig<'_> {
         self.wait_for_writes()?;
         sleep(LOST_SPELL.mul_f64(self.random.random()));
         let spared = self.servers().find(|id| !self.status.members.contains(id));
-        Ok(PendingRestore { fault, spared, epoch })
+        Ok(PendingRestore { fault: Some(fault), spared, epoch })
     }
 
     /// Puts the copies back, and waits for the cluster to be healthy in its new history. `node` is an
@@ -71,12 +81,12 @@ impl Rig<'_> {
         let restored = Vec::from_iter(self.servers().filter(|&id| Some(id) != spared));
         restored.iter().for_each(|&id| self.cluster.kill(id));
         for &id in &restored {
-            if fault == Fault::FoldersPutBack {
+            if fault == Some(Fault::FoldersPutBack) {
                 self.machines[id].wipe()?;
             }
             self.machines[id].roll_back()?;
         }
-        if fault == Fault::Restore {
+        if fault == Some(Fault::Restore) {
             members[..=members.len() / 2]
                 .iter()
                 .try_for_each(|&id| self.machines[id].lose_catalog())?;
@@ -84,7 +94,7 @@ impl Rig<'_> {
         let before = self.times_set_aside(spared);
         let said_before = spared.map(|id| self.times_named(&restored, id));
         restored.iter().try_for_each(|&id| self.cluster.restart(id))?;
-        if fault == Fault::Restore {
+        if fault == Some(Fault::Restore) {
             self.run_restore(None)?;
         } else if let Some(spared) = spared {
             self.wait_until("the restored servers to stop for the one with later writes", |rig| {
@@ -102,7 +112,7 @@ impl Rig<'_> {
         Ok(())
     }
 
-    fn run_restore(&mut self, keep: Option<String>) -> anyhow::Result<()> {
+    pub(super) fn run_restore(&mut self, keep: Option<String>) -> anyhow::Result<()> {
         let mut plan = None;
         self.wait_until("every server to answer", |rig| {
             plan = rig.admin.plan_restore(keep.clone()).ok().filter(|plan| plan.silent.is_empty());

@@ -9,6 +9,7 @@ mod draw;
 mod lost_partition;
 mod model;
 mod read;
+mod restored;
 mod subject;
 mod typed;
 

@@ -61,6 +61,22 @@ fn so_is_every_write_to_the_types_and_relations_that_are_added() {
     });
 }
 
+#[test]
+fn so_is_every_write_to_a_graph_with_types_that_is_restored_from_a_backup() {
+    for_each_seed(|seed| {
+        if !seed.is_multiple_of(10) {
+            return;
+        }
+        let mut dice = Dice(StdRng::seed_from_u64(seed));
+        let (graph, servers) = (draw::import(&mut dice), dice.pick(&[1, 3]));
+        simulate(seed, servers, graph.base.schema.clone(), async |world| {
+            let mut run = Run::import(world, graph, dice, draw::write, false).await;
+            run.add_or_drop_group().await;
+            run.step_through_restores().await;
+        });
+    });
+}
+
 impl Run<Typed> {
     async fn add_type(&mut self, number: usize) {
         let graph = self.graph().clone();
