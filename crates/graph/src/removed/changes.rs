@@ -15,14 +15,17 @@ pub(crate) struct Changes {
     pub counts: Vec<(Time, u64, u64)>,
     /// At least one more than the position of each of `by_time`.
     pub next_position: u64,
+    /// From each of these epochs on, the pending removals after this time stay pending, although the clock has reached
+    /// them. [`Time::MAX`] ends that.
+    pub floors: Vec<(Epoch, Time)>,
     /// The slots for which [`Removed::counted_before`](super::Removed::counted_before) changes. `None` forgets it.
     pub counted: Vec<(u32, Option<Time>)>,
 }
 shoal_wire::message! {
-    Changes { 1: by_time, 2: by_commit, 3: marks, 4: pending, 5: counts, 6: next_position, 1460: counted }
+    Changes { 1: by_time, 2: by_commit, 3: marks, 4: pending, 5: counts, 6: next_position, 430: floors, 1460: counted }
 }
 
-/// A removal that takes the earlier entries which are written until the clock reaches it.
+/// A removal that takes the earlier entries which are written until every feed has reached it.
 ///
 /// It names its ends by their ids, since a slower feed may be yet to create them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,8 +52,15 @@ impl Pending {
 
 impl Changes {
     pub fn len(&self) -> usize {
-        let Self { by_time, by_commit, marks, pending, counts, counted, next_position: _ } = self;
-        by_time.len() + by_commit.len() + marks.len() + pending.len() + counts.len() + counted.len()
+        let Self { by_time, by_commit, marks, pending, counts, counted, floors, next_position: _ } =
+            self;
+        by_time.len()
+            + by_commit.len()
+            + marks.len()
+            + pending.len()
+            + counts.len()
+            + counted.len()
+            + floors.len()
     }
 
     /// The most memory that they take.
