@@ -299,14 +299,16 @@ impl Session<'_> {
             self.stored.send_modify(|it| it.is_audited = true);
         }
         pages.take();
-        while self.options.follow {
+        if !self.options.follow {
+            return Ok(());
+        }
+        loop {
             stored.mark_unchanged();
             self.persist(|| self.announce_base()).await?;
             stored.changed().await?;
             stored.wait_for(|it| self.is_base_due(it)).await?;
             self.persist(take_base).await?;
         }
-        Ok(())
     }
 
     /// One is due in time even if nothing is written, since only a later base lets an erased node expire.

@@ -48,8 +48,13 @@ impl FromIterator<(String, Vec<u8>)> for Bookmarks {
 }
 
 impl Bookmarks {
-    /// All that it holds.
-    pub fn entries(&self) -> &Tracked<String, Vec<u8>> {
+    /// All that it holds, ascending.
+    pub fn entries(&self) -> impl Iterator<Item = (&String, &Vec<u8>)> {
+        self.0.iter()
+    }
+
+    /// The same, with which of them have been touched.
+    pub fn tracked(&self) -> &Tracked<String, Vec<u8>> {
         &self.0
     }
 

@@ -110,7 +110,7 @@ impl Catalog {
             unfinished: (unfinished != sum.unfinished.as_deref().unwrap_or_default())
                 .then(|| unfinished.to_vec()),
             pins: sum.pins.until(pins),
-            bookmarks: sum.bookmarks.until_tracked(bookmarks.entries()),
+            bookmarks: sum.bookmarks.until_tracked(bookmarks.tracked()),
             rows: sum.rows.until(register.counts()),
             prolonged_keys: sum.prolonged_keys.until(keys.prolonged_at(now)),
         }
