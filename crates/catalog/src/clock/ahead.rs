@@ -71,7 +71,7 @@ impl Clock {
     /// Notes the rows of a committed write, which ends at `latest`.
     pub fn note_rows(&mut self, latest: Time, bytes: u64) {
         if latest > self.now {
-            *self.ahead_rows.entry(latest).or_default() += bytes;
+            *self.ahead_rows.value_mut(latest) += bytes;
             self.ahead_bytes += bytes;
         }
     }
