@@ -262,5 +262,5 @@ def test_an_address_of_another_cluster_is_passed_over(servers: Any, tmp_path: Pa
 def test_a_finished_backup_holds_up_no_erasure(servers: Any, tmp_path: Path) -> None:
     cluster, graph = served(servers)
     back_up(cluster, tmp_path)
-    # A checkpoint that is not given back stays lent for 30 s.
-    assert graph.erase([1], timeout=25).found == 1
+    # The log waits 60 s for a backup that has only fallen silent.
+    assert graph.erase([1], timeout=55).found == 1
