@@ -41,6 +41,8 @@ impl ClockNote {
                 feeds: BTreeMap::new(),
                 ahead: Tracked::default(),
                 ahead_rows: Tracked::default(),
+                // It only gives scoring room, of which a restored graph may have all again.
+                scored: None,
                 filled_until: clock.filled_until.clone(),
                 // These two are about the last minutes before `period`.
                 lateness: 0,
