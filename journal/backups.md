@@ -125,7 +125,7 @@ fields and three bookmarks that it sets by itself, and that list knew none of th
 | The whole state with each page | Only the last epoch of a page could be restored. |
 | **Compare the state with its last copy after each entry** | No command can be missed. `Catalog`, `State` and `Layout` are taken apart without `..`, and `Clock` and `Schema` are copied whole, so no field can. |
 
-The comparison walks the bookmarks, the feeds and what is ahead of the clock in every entry, while a backup runs. That is reasoned to be about a millisecond at the limits, and has not been measured. Persistent maps would make it proportional to the change.
+At first the comparison walked the bookmarks, the feeds and what is ahead of the clock in every entry, while a backup ran. That [slowed every write](bugs/following_backup_slows_every_write_while_a_feed_lags.md) while a feed lagged, so the large tables now say which of their keys have been touched.
 
 Pins and feeds change without an epoch. So an epoch's note goes on growing until the next epoch, and each page repeats the note of the epoch before it. A backup that returns after the notes have been dropped gets a whole one.
 The catalog times in a clock mean nothing in another cluster. A restored graph's feeds are paused until its first write, as those of a copy are.

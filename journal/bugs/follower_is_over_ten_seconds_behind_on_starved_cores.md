@@ -10,6 +10,6 @@
 
 **Fix.** None. Repeated uploads were cut, and the same seed missed again. The follower now warns after ten seconds without progress, and the alert fires at a minute. A bound that always holds would need acknowledgements to wait for the store, which would stop writes whenever that is down.
 
-**Test.** `benchmarks/backups/loss.py`, on a crowded machine. It has not yet passed to its end at full load on a quiet one.
+**Test.** `test_backup_lag.py`: `test_a_follower_without_cpu_is_at_most_ten_seconds_behind`, which is expected to fail. `benchmarks/backups/loss.py` has not yet passed to its end at full load on a quiet one.
 
 **Cost.** None.

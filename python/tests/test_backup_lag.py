@@ -1,9 +1,11 @@
 """`--follow` goes on as soon as its store can take objects. benchmarks/backups times that."""
 
 import re
+import signal
 import socket
 import socketserver
 import threading
+import time
 import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -13,7 +15,7 @@ from typing import Any
 import pytest
 
 import shoal
-from backups import back_up, following, restore, wait_for_backup
+from backups import back_up, following, restore, verify, wait_for_backup
 from cluster import eventually
 from s3_server import running_s3
 
@@ -116,3 +118,22 @@ def test_a_backup_needs_no_right_to_delete(
             said = back_up(cluster, "s3://bucket", env=s3.env | {"AWS_ENDPOINT_URL": url})
         assert "on the servers" in said
         assert relay.refusals
+
+
+class TooFarBehindError(Exception):
+    """The store lacks a write that was acknowledged over ten seconds ago."""
+
+
+@pytest.mark.xfail(strict=True, raises=TooFarBehindError, reason="writes never wait for the store")
+def test_a_follower_without_cpu_is_at_most_ten_seconds_behind(
+    start_cluster: Any, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1)
+    graph = shoal.import_graph(cluster.address, edges={"src": [0], "dst": [1]})
+    with following(cluster, tmp_path) as process:
+        wait_for_backup(cluster, 1)
+        process.send_signal(signal.SIGSTOP)
+        epoch = graph.write(src=[0], dst=[1]).epoch
+        time.sleep(10.5)
+        if verify(tmp_path)[-1][1] < epoch:
+            raise TooFarBehindError
