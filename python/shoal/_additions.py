@@ -55,9 +55,11 @@ def relation(
     }
 
 
-def make_table_of_strings(settings: Mapping[str, Any], node_type: str, most_bytes: int) -> None:
+def make_table_of_strings(
+    settings: Mapping[str, Any], history: str, node_type: str, most_bytes: int
+) -> None:
     """Gives a graph its table of string ids. That takes an import, which only the command has."""
-    flags = [f"--cluster={settings['addresses']}", f"--graph={settings['graph']}"]
+    flags = [f"--cluster={settings['addresses']}", f"--history={history}"]
     flags += [f"--node-type={node_type}", "--string-ids", "--prepare"]
     flags += [f"--name-bytes={most_bytes}"] if most_bytes else []
     environment = _command.environment(settings["token"], settings["tls_ca"])

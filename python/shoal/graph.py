@@ -405,7 +405,8 @@ class Graph(Reader):
         if name_bytes is not None:
             self._refresh(timeout)
             if not any(it.has_names for it in self._schema.node_types.values()):
-                _additions.make_table_of_strings(self._settings, name, name_bytes)
+                history = str(self.history)
+                _additions.make_table_of_strings(self._settings, history, name, name_bytes)
         epoch = self._client.add_node_type(name, x, name_bytes, timeout)
         self._told_epoch = max(self._told_epoch, epoch)
         return epoch

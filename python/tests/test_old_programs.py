@@ -191,3 +191,12 @@ def test_an_old_client_lists_the_live_graph_after_erasures(start_cluster, tmp_pa
     graph.erase(erased, wait=False, timeout=PATIENCE)
     listed = run(sys.executable, "-c", LISTER, address, env=old.old_python)
     assert json.loads(listed) == np.setdiff1d(ids, erased).tolist()
+
+
+def test_features_are_imported_through_old_servers(tmp_path: Path) -> None:
+    with old_cluster(RECENT[14], tmp_path) as old:
+        edges = {"src": [1], "dst": [2], "t": [20]}
+        shoal.import_graph(old.cluster, edges=edges, time="t", name="timed")
+        table = {"id": [1, 2], "t": [20, 20], "risk": [0.5, 0.25]}
+        graph = shoal.import_features(old.cluster, table, name="risk", time="t", graph="timed")
+        assert graph.features([1, 2], features="risk").features["risk"].tolist() == [[0.5], [0.25]]

@@ -149,6 +149,6 @@ fn once_proved(order: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
     }
 }
 
-fn admin(cluster: &Cluster) -> Result<Admin> {
+pub fn admin(cluster: &Cluster) -> Result<Admin> {
     Ok(Admin::new(&cluster.addresses, &Dialer::from_environment()?)?)
 }

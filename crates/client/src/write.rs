@@ -420,12 +420,14 @@ impl Client {
         self.cluster.seen.note(mark);
         self.advance_to(Epoch(reply.epoch));
         self.cluster.hear_of_map(map_version.unwrap_or(0), deadline);
+        // A server from before the levels always knows the count, and leaves out a count of 0.
+        let is_old = reply.removals.is_none() && self.cluster.map.load().level == Level::default();
         Ok(Ack {
             epoch: Epoch(reply.epoch),
             position: Position(reply.position),
             clock: reply.clock,
             late: reply.late,
-            superseded: reply.superseded,
+            superseded: reply.superseded.or(is_old.then_some(0)),
             has_feeds: reply.has_feeds,
         })
     }

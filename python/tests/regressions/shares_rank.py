@@ -660,6 +660,31 @@ def all_nodes_resumed_twice_after_new_ones():
     return steps
 
 
+def erasures_between_starts_and_resumes():
+    """The nodes of a pass over a pin, and of one over the live graph. Each start loses a node."""
+    erased, passes = iter(range(COUNT)), []
+    options = {"batch_size": BATCH, "shuffle": True, "locality": True, "allow_erased": True}
+    if rank == 0:
+        graph.snapshot().pin("run")
+    dist.barrier()
+    for reader in graph.snapshot("run"), graph:
+        nodes, state = [], None
+        for limit in 2, 2, None:
+            for turn in range(ranks):
+                node = next(erased)
+                if turn == rank:
+                    graph.erase([node], wait=False)
+                    loader = NeighborLoader(reader, [2], **options)
+                dist.barrier()
+            if state:
+                loader.load_state_dict(state)
+            for data in itertools.islice(in_step(loader), limit):
+                nodes += data.n_id[: data.batch_size - data.padding].tolist()
+            state = loader.state_dict()
+        passes.append(nodes)
+    return passes
+
+
 def all_nodes_long_after_they_were_listed(is_measured_early=False):
     loader = one_after_another(
         lambda: NeighborLoader(graph, [2], batch_size=BATCH, shuffle=True),

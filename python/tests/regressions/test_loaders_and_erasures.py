@@ -58,11 +58,13 @@ class Graphs:
     def command(self, *argv):
         run(BIN / "shoal", *argv, "--cluster", self.address)
 
-    def upload(self, ids=IDS, partitions=3, **options):
+    def upload(self, ids=IDS, partitions=3, node_type="", **options):
         nodes = {"id": ids, "x": IDS.astype("f4") + 0.5}
         edges = {"src": ids[PATH[:-1]], "dst": ids[PATH[1:]]}
         if "time" in options:
             nodes["t"], edges["t"] = IDS * 37 % 100, np.full(COUNT - 2, 100)
+        if node_type:
+            nodes, edges = {node_type: nodes}, {(node_type, "pays", node_type): edges}
         self.names.append(name := uuid.uuid4().hex)
         shoal.import_graph(self.address, nodes, edges, name=name, partitions=partitions, **options)
         graph = shoal.connect(self.address, PATIENCE, graph=name)
@@ -76,7 +78,8 @@ def erase(graph, *nodes, wait=False):
 
 def seeds_of(batches, steps=None):
     taken = itertools.islice(batches, steps)
-    return [it.n_id[: it.batch_size - it.padding].tolist() for it in taken]
+    of_seeds = ((it, it["account"] if hasattr(it, "nodes") else it) for it in taken)
+    return [own.n_id[: it.batch_size - it.padding].tolist() for it, own in of_seeds]
 
 
 @pytest.mark.parametrize("is_purged", [False, True])
@@ -191,27 +194,31 @@ def test_ranks_that_are_given_rank_raise_after_a_swap_unless_they_name_a_history
 
 @pytest.mark.parametrize("seed", range(RUNS))
 def test_every_seed_comes_once_or_a_rank_raises(address, seed):
-    """Ranks start, save and resume, with erasures, new nodes and swaps in between."""
+    """Ranks start, save and resume, with erasures, new nodes and types, and swaps in between."""
     random, erased, added = np.random.default_rng(seed), set(), itertools.count(1000)
     ranks, is_pin, is_named = random.integers(1, 4), *(random.random(2) < 0.5)
     options = {"batch_size": int(random.integers(3, 12)), "shuffle": True, "seed": seed}
     options |= {"locality": [False, True, "community"][random.integers(3)], "world_size": ranks}
     options |= {"allow_erased": True, "skip_unknown": bool(is_named)}
-    causes = set()
+    causes, node_type = set(), "account" * (seed % 2)
 
     def change():
         graph, luck = shoal.connect(address, PATIENCE, graph=graphs.names[0]), random.random()
         if luck < 0.6 and (node := int(random.integers(COUNT))) not in erased:
             erased.add(node)
-            graph.erase([node], wait=False)
+            graph.erase((node_type, [node]), wait=False)
             causes.update(
                 ["erased seed"] if is_named and options["locality"] and not is_pin else []
             )
         elif 0.6 <= luck < 0.7:
-            graph.write(ids=[next(added)], x=[[1.0]])
+            rows = {"ids": [next(added)], "x": [[1.0]]}
+            graph.write(**{"nodes": {node_type: rows}} if node_type else rows)
             causes.update([] if is_named or is_pin else ["new node"])
+        elif 0.7 <= luck < 0.85 and node_type:
+            graph.add_node_type(name := f"type{next(added)}", dim=1)
+            graph.add_edge_type((node_type, "uses", name))
         elif luck > 0.95 and len(graphs.names) == 1:
-            graphs.upload(partitions=2)
+            graphs.upload(partitions=2, node_type=node_type)
             graphs.command("swap", *graphs.names, "--force")
             causes.add("swap")
 
@@ -219,12 +226,13 @@ def test_every_seed_comes_once_or_a_rank_raises(address, seed):
         change()
         graph = shoal.connect(address, PATIENCE, graph=graphs.names[0])
         reader = graph.snapshot("run") if is_pin else graph
-        loader = shoal.Loader(reader, [2], IDS if is_named else None, rank=rank, **options)
+        seeds = (node_type, IDS if is_named else None)
+        loader = shoal.Loader(reader, [2], seeds, rank=rank, **options)
         loader.set_epoch(1)
         return loader
 
     with Graphs(address) as graphs:
-        graphs.upload()
+        graphs.upload(node_type=node_type)
         try:
             loaders, taken = [start(rank) for rank in range(ranks)], []
             change()
@@ -302,3 +310,12 @@ def test_inference_goes_on_without_an_erased_node(upload, when):
             expected[data.input_id] = model(data.x, data.edge_index)[: data.batch_size]
     torch.testing.assert_close(out, expected)
     assert (out != 0).any(1).tolist() == (IDS != 100).tolist()
+
+
+def test_a_connection_from_before_a_swap_adds_strings_to_its_own_graph(address):
+    with Graphs(address) as graphs:
+        graphs.names, edges = ["one", "other"], {("a", "pays", "b"): {"src": [1], "dst": [2]}}
+        graph, _ = (shoal.import_graph(address, edges=edges, name=it) for it in graphs.names)
+        graphs.command("swap", "other", "one", "--force")
+        graph.add_node_type("device", string_ids=True)
+        assert "device" in shoal.connect(address, PATIENCE, graph="other").node_types

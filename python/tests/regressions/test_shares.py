@@ -150,6 +150,14 @@ def test_ranks_deal_by_one_epoch_of_the_graph(server):
     assert_whole(placed, COUNT + 60)
 
 
+def test_ranks_start_and_resume_between_erasures(server):
+    passes = zip(*job(server, "erasures_between_starts_and_resumes", 3), strict=True)
+    for ranks, erased in zip(passes, (9, 18), strict=True):
+        counts = collections.Counter(itertools.chain(*ranks))
+        assert set(counts.values()) == {1}
+        assert set(counts) >= set(range(erased, COUNT))
+
+
 def test_ranks_take_new_nodes_into_a_resumed_pass(server):
     assert_whole(job(server, "all_nodes_resumed_twice_after_new_ones", 3), COUNT + 8)
 

@@ -52,6 +52,9 @@ struct NodeArgs {
     /// Only make the table of string ids, for Python, which then adds the type through its own connection.
     #[arg(long, hide = true, requires = "string_ids")]
     prepare: bool,
+    /// The history of that connection's graph, which a swap may have given another name.
+    #[arg(long, hide = true, requires = "prepare")]
+    history: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -95,7 +98,14 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn add(Args { cluster, graph, nodes, edges }: Args) -> Result<()> {
-    let (addresses, graph, call) = (&cluster.addresses, graph.name(), Call::default());
+    let (addresses, call) = (&cluster.addresses, Call::default());
+    let graph = match &nodes.history {
+        Some(_) => crate::graphs::listed(&crate::graphs::admin(&cluster)?.status()?)
+            .find(|it| it.history == nodes.history)
+            .map(|it| it.name.clone())
+            .ok_or_else(shoal_client::Error::other_history)?,
+        None => graph.name(),
+    };
     let client =
         Client::connect(addresses, Options { graph: graph.clone(), ..Options::default() })?;
     let schema = client.newest_schema(&call)?;
