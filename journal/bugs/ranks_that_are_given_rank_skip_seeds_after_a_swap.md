@@ -12,4 +12,4 @@
 
 **Test.** `regressions/test_loaders_and_erasures.py`: `test_ranks_that_are_given_rank_raise_after_a_swap_unless_they_name_a_history`.
 
-**Cost.** One request at the start of each loop of such a loader, or two seconds if the catalog has no majority. It then goes on unchecked. A job that began long before the swap raises too, since no rank knows when the others connected. On a snapshot, a swap is noticed only at the next loop.
+**Cost.** One request at the start of each loop of such a loader. If the catalog has no majority, that takes a quarter of the timeout, up to five seconds, and comes again ten seconds later. The loader then goes on unchecked. A job that began long before the swap raises too, since no rank knows when the others connected. On a snapshot, a swap is noticed only at the next loop.

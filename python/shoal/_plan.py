@@ -130,7 +130,7 @@ class Plan:
         if self.is_shared:
             self._refuse_a_deal_that_may_change()
         # Only ranks that are given `rank=` are known by now. Others compare their graphs.
-        self.swap_guard = SwapGuard(inputs.graph) if job.world_size > 1 else None
+        self.swap_guard = SwapGuard(inputs.graph, inputs._timeout) if job.world_size > 1 else None
         # If a pass is resumed part of the way through, the state that it is resumed from. The pass
         # must go on with the same shares, even if the ranks are now on other hosts.
         self._resumed: Mapping[str, Any] = {}
