@@ -24,6 +24,7 @@ use self::feeds::Feed;
 use self::floor::Floor;
 pub(crate) use self::noted::ClockNote;
 use crate::Refusal;
+use crate::backups::Tracked;
 
 /// The worst lateness is remembered for between one and two such periods.
 const LATELY: Duration = Duration::from_secs(60);
@@ -61,10 +62,10 @@ pub(crate) struct Clock {
     /// Whether feeds have ever been declared.
     pub has_had_feeds: bool,
     /// The edges of the writes that end after `now`, by the time at which they end, and their sum.
-    ahead: BTreeMap<Time, u64>,
+    ahead: Tracked<Time, u64>,
     ahead_edges: u64,
     /// The same for the bytes of their rows.
-    ahead_rows: BTreeMap<Time, u64>,
+    ahead_rows: Tracked<Time, u64>,
     ahead_bytes: u64,
     /// The part of both that scoring has written, once it has.
     scored: Option<ahead::Scored>,
@@ -156,7 +157,7 @@ impl Clock {
         }
         self.note_progress(name, times.latest, now);
         self.latest = self.latest.max(times.latest);
-        *self.ahead.entry(times.latest).or_default() += edges;
+        *self.ahead.value_mut(times.latest) += edges;
         self.ahead_edges += edges;
         self.follow(now);
     }
@@ -172,11 +173,11 @@ impl Clock {
     /// Moves forward to a time, whatever the feeds have reached.
     pub fn move_to(&mut self, to: Time) {
         (self.now, self.latest) = (self.now.max(to), self.latest.max(to));
-        while let Some(passed) = self.ahead.first_entry().filter(|it| *it.key() <= self.now) {
-            self.ahead_edges -= passed.remove();
+        while let Some(passed) = self.ahead.pop_through(&self.now) {
+            self.ahead_edges -= passed;
         }
-        while let Some(passed) = self.ahead_rows.first_entry().filter(|it| *it.key() <= self.now) {
-            self.ahead_bytes -= passed.remove();
+        while let Some(passed) = self.ahead_rows.pop_through(&self.now) {
+            self.ahead_bytes -= passed;
         }
         self.scored.iter_mut().for_each(|it| it.pass(self.now));
     }
