@@ -82,7 +82,7 @@ impl Plan {
 impl Cluster {
     /// Asks the catalog for the epoch of a pin, or for the newest.
     pub(crate) fn resolve(&self, pin: Option<String>, deadline: Deadline) -> Result<Epoch, Error> {
-        let request = proto::ResolveRequest { pin };
+        let request = proto::ResolveRequest { pin, ago_ms: None };
         self.ask(deadline, request, async |mut graph, request| graph.resolve(request).await)
             .map(|reply| Epoch(reply.epoch))
     }

@@ -60,21 +60,23 @@ impl Client {
         let mut ids = ids.to_vec();
         ids.sort_unstable();
         ids.dedup();
+        let briefly = || deadline.within(BEGINNING.min(deadline.left() / 8));
+        let has_name =
+            || self.has_its_name(&Call { timeout: Some(briefly().left()), ..*call }).ok();
         // Without an answer, the epoch that this client knows is from before the call too.
-        let newest =
-            self.cluster.resolve(None, deadline.within(BEGINNING.min(deadline.left() / 4)));
-        let known_epoch = Some(newest.unwrap_or_else(|_| self.seen().max(self.last_erasure())).0);
-        let request = |ids: &[i64], room| proto::EraseRequest {
+        let (newest, had_name) = (self.cluster.resolve(None, briefly()).ok(), has_name());
+        let known = newest.unwrap_or_else(|| self.seen().max(self.last_erasure()));
+        let request = |ids: &[i64], Epoch(known), room| proto::EraseRequest {
             r#type: node_type.into(),
             ids: ids.to_vec(),
             nonce: getrandom::u64().ok(),
-            known_epoch,
+            known_epoch: Some(known),
             room,
         };
         if ids.len() > MAX_ERASED_IDS && self.has_level(Level::OWNED_ERASURES, deadline) {
             let mut room = Some(proto::ErasureRoom::default());
             for ids in ids.chunks(MAX_ERASED_IDS) {
-                room = match self.send_erasure(request(ids, room), false, deadline) {
+                room = match self.send_erasure(request(ids, known, room), false, deadline) {
                     Err(Error::ChangeInDoubt(_)) => {
                         let problem =
                             "nothing was erased: the servers did not count the edges in time";
@@ -85,18 +87,49 @@ impl Client {
             }
         }
         for ids in ids.chunks(MAX_ERASED_IDS).chain(ids.is_empty().then_some(&[][..])) {
-            let reply =
-                self.send_erasure(request(ids, None), erasure.epoch > Epoch(0), deadline)?;
+            let mut reply =
+                self.send_erasure(request(ids, known, None), erasure.epoch > Epoch(0), deadline)?;
+            // This client may have missed an erasure from long before the call.
+            if newest.is_none()
+                && !reply.spared.is_empty()
+                && let Some(later) = self.epoch_at_start(deadline).filter(|&it| it > known)
+            {
+                let again =
+                    self.send_erasure(request(&reply.spared, later, None), true, deadline)?;
+                reply = proto::EraseReply {
+                    found: reply.found + again.found,
+                    epoch: reply.epoch.max(again.epoch),
+                    ..again
+                };
+            }
             erasure.epoch = erasure.epoch.max(Epoch(reply.epoch));
             erasure.found += reply.found;
             erasure.spared.extend(reply.spared);
             self.advance_to(erasure.epoch);
+        }
+        // A gateway notices a swap only during its own request, and this call may have made several.
+        if had_name != Some(false) && has_name() == Some(false) {
+            return Err(Error::swapped_while_erasing());
         }
         // The reply brings the map that has the erasure, which this client's loaders and snapshots then heed at once.
         match self.reader_until(deadline).probe(Wanted::Newest(erasure.epoch)) {
             Err(error @ Error::Unavailable { .. }) => Err(Error::change_in_doubt(error, REMEDY)),
             probed => probed.map(|_| erasure),
         }
+    }
+
+    /// An epoch from no later than the beginning of a call, if the catalog answers promptly.
+    fn epoch_at_start(&self, deadline: Deadline) -> Option<Epoch> {
+        const TRIES: usize = 5;
+        (0..TRIES).find_map(|_| {
+            let ago_ms = Some(deadline.began.elapsed().as_millis() as u64);
+            let send = async |mut graph: GraphClient<Channel>, it| graph.resolve(it).await;
+            let request = proto::ResolveRequest { pin: None, ago_ms };
+            self.cluster
+                .ask(deadline.within(BEGINNING), request, send)
+                .ok()
+                .map(|it| Epoch(it.epoch))
+        })
     }
 
     /// Sends one request, again and again through passing faults. It `is_in_doubt` if an earlier one has erased anything.

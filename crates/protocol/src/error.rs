@@ -237,6 +237,14 @@ impl Error {
         Self::InvalidArgument("nothing was written: a string id of this write has just been erased: give the strings again".into())
     }
 
+    /// The error for an erasure whose graph another has taken the name of meanwhile.
+    pub fn swapped_while_erasing() -> Self {
+        Self::InvalidArgument(
+            "this graph was swapped out during the call, so the nodes are hidden only there, and the graph in service may \
+             still have them: connect again, and erase them in both".into(),
+        )
+    }
+
     /// The error for a write that was to be acknowledged only if it had been committed before.
     pub fn not_a_repeat() -> Self {
         Self::InvalidArgument(

@@ -95,6 +95,47 @@ def test_a_client_that_has_missed_an_erasure_still_erases_the_new_node(servers):
     assert (erasure.found, erasure.spared) == (1, [])
 
 
+def test_the_same_holds_if_the_catalog_is_silent_as_the_call_begins(servers):
+    cluster = servers(1).up().load(100, 500)
+    idle, graph = cluster.connect(), cluster.connect()
+    # This returns seconds after the erasure's epoch.
+    graph.erase([5], timeout=PATIENCE)
+    graph.write(src=[5], dst=[8], create_missing=True)
+    cluster.pause(0)
+    with ThreadPoolExecutor() as pool:
+        erasing = pool.submit(idle.erase, [5], wait=False)
+        with suppress(TimeoutError):
+            erasing.result(1.5)
+        cluster.resume(0)
+        assert (erasing.result().found, erasing.result().spared) == (1, [])
+
+
+def test_an_erasure_takes_a_node_that_a_record_which_it_waited_for_has_created_anew(servers):
+    cluster, edges = servers(1).up(), {"src": [1, 2, 4], "dst": [3] * 3, "t": [0] * 3}
+    write = feeds(imported(cluster, None, edges, time="t"), "fast", "slow")
+
+    def pay(feed, payer, time):
+        write(feed, src=[payer], dst=[3], time=[time], create_missing=True)
+
+    def begin():
+        erasing = pool.submit(cluster.connect().erase, [1, 4], wait=False, timeout=2 * PATIENCE)
+        with suppress(TimeoutError):
+            erasing.result(4)
+        return erasing
+
+    with ThreadPoolExecutor() as pool:
+        pay("fast", 2, 100)
+        first = begin()
+        pay("fast", 2, 200)
+        second = begin()
+        pay("slow", 2, 110)
+        first.result()
+        pay("slow", 1, 150)
+        pay("fast", 4, 205)
+        pay("slow", 2, 210)
+        assert (second.result().found, second.result().spared) == (1, [4])
+
+
 @pytest.mark.parametrize("is_timed", [False, True])
 def test_a_hub_that_is_written_to_while_it_is_erased_loses_all_its_edges(servers, is_timed):
     cluster, each = servers(1).up(), np.arange(150_000)

@@ -183,7 +183,16 @@ impl Life {
 /// An earlier checkpoint is kept if its manifest says that it is purged, so that must be true from the first on.
 #[test]
 fn no_file_of_a_purged_checkpoint_has_an_erased_edge() {
-    for seed in 0..32 {
+    erase_and_purge(0..16);
+}
+
+#[test]
+fn the_same_holds_after_lean_steps() {
+    erase_and_purge(16..32);
+}
+
+fn erase_and_purge(seeds: std::ops::Range<u64>) {
+    for seed in seeds {
         let mut life = Life::new((seed % 2 == 1).then(times), seed);
         life.write(40);
         life.order(None);

@@ -28,7 +28,7 @@ use super::split::Split;
 use super::superseded::WrittenRows;
 use super::{Call, Gateway, Job, RETRY, no_majority, out_of_touch};
 use crate::parts::SealedPart;
-use crate::peers::messages::{Ageless, ErasedSince, Lives, Question};
+use crate::peers::messages::{Ageless, CreatedBy, ErasedSince, Lives, Question};
 
 /// This many partitions are asked at a time.
 pub(super) const TOGETHER: usize = 8;
@@ -38,15 +38,15 @@ const ASK_CLOCK_EVERY: Duration = Duration::from_millis(100);
 /// The longest wait for the feeds of a graph that none has written to since it was copied or restored. They may never come.
 const UNUSED_FEEDS: Duration = Duration::from_secs(5);
 
-const SWAPPED_OUT: &str = "this graph was swapped out during the call, so the nodes are hidden only there, and the graph in \
-                           service may still have them: connect again, and erase them in both";
-
 /// Which of its ids an erasure leaves alone.
 #[derive(Clone, Copy)]
 pub(super) enum Spares {
     Nothing,
     /// Those that another has erased after this epoch. Any node that they have is a new one.
-    ErasedAfter(Epoch),
+    ///
+    /// If the call has waited for feeds, it also has the epoch and the latest time before that. A node that one of the records
+    /// which it waited for has created is not spared.
+    ErasedAfter(Epoch, Option<(Epoch, Time)>),
     /// Those that have a node, so that it erases only strings.
     Nodes,
 }
@@ -75,14 +75,17 @@ impl Gateway {
             let plan = self.trace(&schema, &first_step(table, &lives, &state), deadline).await?;
             let bytes = self.require_room(&schema, &plan, bytes, deadline).await?;
             return Ok(EraseReply { room: Some(ErasureRoom { bytes }), ..EraseReply::default() });
-        } else if schema.timed.is_some() && !ids.is_empty() {
-            self.await_feeds(deadline).await?;
         }
+        let awaited = match schema.timed.is_some() && !ids.is_empty() {
+            true => self.await_feeds(deadline).await?.map(|latest| (state.newest(), latest)),
+            false => None,
+        };
         let contents = Digest::of(&[node_type.as_bytes(), ids.as_bytes()].concat());
         let key = format!("\0erasure {}", nonce.unwrap_or_else(rand::random));
         let order = ErasureOrder { table, ids: Arc::new(ids), are_named, key, contents };
         let known = known_epoch.map_or(state.newest(), Epoch);
-        let (epoch, found) = self.carry_out(&order, Spares::ErasedAfter(known), deadline).await?;
+        let (epoch, found) =
+            self.carry_out(&order, Spares::ErasedAfter(known, awaited), deadline).await?;
         let rest = async {
             self.erase_strings_through(epoch, deadline).await?;
             let erased = self.erased_since(&schema, &order, known, deadline).await?;
@@ -96,7 +99,7 @@ impl Gateway {
         if state.layout.swapped_out_at.is_none()
             && self.ports().state().layout.swapped_out_at.is_some()
         {
-            return Err(Error::InvalidArgument(SWAPPED_OUT.into()));
+            return Err(Error::swapped_while_erasing());
         }
         Ok(EraseReply { epoch: epoch.0, found, spared: Vec::from_iter(spared), room: None })
     }
@@ -121,9 +124,10 @@ impl Gateway {
         self.ask_any(schema, partition, question, deadline).await
     }
 
-    /// Waits until no active feed can have a record queued whose time is the latest at this call, or earlier.
-    async fn await_feeds(&self, deadline: Instant) -> Result<(), Error> {
-        let (mut after, began) = (None, Instant::now());
+    /// Waits until no active feed can have a record queued whose time is the latest at this call, or earlier. Returns
+    /// that time, if it had to wait.
+    async fn await_feeds(&self, deadline: Instant) -> Result<Option<Time>, Error> {
+        let (mut after, mut awaited, began) = (None, None, Instant::now());
         // A graph that was swapped out takes no record, and its feeds have gone on elsewhere.
         while self.ports().state().layout.swapped_out_at.is_none() {
             let Outcome::ClockStatus(clock) =
@@ -136,7 +140,7 @@ impl Gateway {
             let mut active = clock.feeds.iter().filter(|it| it.state != FeedState::Idle);
             let slow = active.find(|it| after.is_some() && it.reached.max(clock.time) <= after);
             let Some(slow) = slow.filter(|_| !clock.is_unused || began.elapsed() < patience) else {
-                return Ok(());
+                break;
             };
             if Instant::now() + 2 * ASK_CLOCK_EVERY >= deadline {
                 return Err(Error::unavailable(format!(
@@ -145,9 +149,10 @@ impl Gateway {
                     slow.name
                 )));
             }
+            awaited = after;
             sleep(ASK_CLOCK_EVERY).await;
         }
-        Ok(())
+        Ok(awaited)
     }
 
     /// As [`Gateway::erase`], without the strings. It returns once a majority of every partition hides the nodes, with an
@@ -214,9 +219,27 @@ impl Gateway {
         let mut lives = self.lives(&schema, (table, &order.ids), state.newest(), deadline).await?;
         let spared = match spares {
             Spares::Nothing => BTreeSet::new(),
-            Spares::ErasedAfter(known) => {
-                let erased = self.erased_since(&schema, order, known, deadline).await?;
-                erased.into_iter().map(|it| it.0).collect()
+            Spares::ErasedAfter(known, awaited) => {
+                let mut erased =
+                    BTreeMap::from_iter(self.erased_since(&schema, order, known, deadline).await?);
+                if let Some((arrival, latest)) = awaited {
+                    let anew = lives.iter().filter(|it| erased.get(&it.0) > Some(&arrival));
+                    let ask = |partition, nodes| CreatedBy {
+                        partition,
+                        table,
+                        nodes,
+                        latest,
+                        at_least: state.newest(),
+                    };
+                    let queued = self
+                        .ask_owners(&schema, anew.map(|it| it.1).collect(), ask, deadline)
+                        .await?;
+                    lives
+                        .iter()
+                        .filter(|it| queued.contains(&it.1))
+                        .for_each(|it| _ = erased.remove(&it.0));
+                }
+                erased.into_keys().collect()
             }
             Spares::Nodes => lives.iter().map(|it| it.0).collect(),
         };
@@ -277,23 +300,32 @@ impl Gateway {
         step: &Erasure,
         deadline: Instant,
     ) -> Result<Vec<Handle>, Error> {
-        let (table, at_least, mut by_partition) =
-            (step.table, step.traced, BTreeMap::<_, Vec<_>>::new());
+        let (table, at_least) = (step.table, step.traced);
         // A relation without times may be added later, but cannot have these nodes' edges.
-        let matters =
-            step.is_lean && schema.relations.iter().any(|it| it.is_untimed && it.source == table);
-        for &node in step.nodes.iter().filter(|_| matters) {
-            by_partition.entry(schema.owners().of(node)).or_default().push(node);
+        if !(step.is_lean && schema.relations.iter().any(|it| it.is_untimed && it.source == table))
+        {
+            return Ok(Vec::new());
         }
+        let ask = |partition, nodes| Ageless { partition, table, nodes, at_least };
+        Ok(Vec::from_iter(self.ask_owners(schema, step.nodes.clone(), ask, deadline).await?))
+    }
+
+    /// Asks each partition a `question` about its share of some nodes, and returns the nodes that they name.
+    async fn ask_owners<Q: Question<Answer = Option<Vec<Handle>>> + Clone>(
+        &self,
+        schema: &Schema,
+        nodes: Vec<Handle>,
+        question: impl Fn(PartitionId, Vec<Handle>) -> Q,
+        deadline: Instant,
+    ) -> Result<BTreeSet<Handle>, Error> {
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        nodes.into_iter().for_each(|it| shares.entry(schema.owners().of(it)).or_default().push(it));
         let ask = |(partition, nodes)| {
-            self.ask_any(schema, partition, Ageless { partition, table, nodes, at_least }, deadline)
+            self.ask_any(schema, partition, question(partition, nodes), deadline)
         };
-        let answers: Vec<_> = stream::iter(by_partition)
-            .map(ask)
-            .buffer_unordered(4 * TOGETHER)
-            .try_collect()
-            .await?;
-        Ok(Vec::from_iter(BTreeSet::from_iter(answers.into_iter().flatten())))
+        let answers: Vec<_> =
+            stream::iter(shares).map(ask).buffer_unordered(4 * TOGETHER).try_collect().await?;
+        Ok(answers.into_iter().flatten().collect())
     }
 
     /// Takes all the steps before the last, and returns what is left for that. It gives `None` as [`Gateway::try_to_erase`] does.

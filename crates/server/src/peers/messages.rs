@@ -75,6 +75,7 @@ questions! {
     460: TraceLater on Repairs gives Option<Later>;
     461: ErasedSince on Repairs gives Option<Vec<(NodeId, Epoch)>>;
     462: Ageless on Repairs gives Option<Vec<Handle>>;
+    463: CreatedBy on Repairs gives Option<Vec<Handle>>;
     350: IsTroubled on Repairs gives bool;
     410: StandIn on Repairs gives Option<Vec<PastRead>>;
 }
@@ -268,6 +269,17 @@ pub(crate) struct Ageless {
     pub at_least: Epoch,
 }
 shoal_wire::message! { Ageless { 1: partition, 2: table, 3: nodes, 4: at_least } }
+
+/// Asks in the same way which of a partition's nodes were created at the `latest` time or before.
+#[derive(Clone)]
+pub(crate) struct CreatedBy {
+    pub partition: PartitionId,
+    pub table: TableId,
+    pub nodes: Vec<Handle>,
+    pub latest: shoal_types::Time,
+    pub at_least: Epoch,
+}
+shoal_wire::message! { CreatedBy { 1: partition, 2: table, 3: nodes, 4: latest, 5: at_least } }
 
 /// Asks in the same way which of some ids have been erased after an epoch, and when first. Any partition knows.
 #[derive(Clone)]

@@ -200,6 +200,7 @@ impl Replicas {
             Request::Trace(question) => self.reply(self.trace(question).await?),
             Request::TraceLater(question) => self.reply(self.trace_later(question).await?),
             Request::Ageless(question) => self.reply(self.ageless(question).await),
+            Request::CreatedBy(question) => self.reply(self.created_by(question).await),
             Request::ErasedSince(question) => self.reply(self.erased_since(question).await),
             Request::Survey(_) => self.reply(self.survey(graph).await),
         })

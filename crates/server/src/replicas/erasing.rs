@@ -7,7 +7,7 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId};
 use tokio::time::Instant;
 
 use super::Replicas;
-use crate::peers::messages::{Ageless, ErasedSince, Later, Lives, Trace, TraceLater};
+use crate::peers::messages::{Ageless, CreatedBy, ErasedSince, Later, Lives, Trace, TraceLater};
 use crate::shortage::Shortage;
 
 /// A question waits this long for its replica to reach the epoch.
@@ -77,6 +77,21 @@ impl Replicas {
         let are_dated = self.ports.state().layout.dated_from <= Epoch::IMPORT;
         self.read_newest(partition, at_least, move |it| it.ageless((table, &nodes), are_dated))
             .await
+    }
+
+    pub(super) async fn created_by(&self, question: CreatedBy) -> Option<Vec<Handle>> {
+        let CreatedBy { partition, table, mut nodes, latest, at_least } = question;
+        let read = move |view: View| {
+            let view = view.of(table).ok().flatten();
+            // One that has been dropped as idle has no time any more.
+            nodes.retain(|&node| {
+                let mut times = Vec::new();
+                view.as_ref().is_some_and(|it| it.created(&[node], &mut times).is_ok())
+                    && times[0] <= latest
+            });
+            Ok(nodes)
+        };
+        self.read_newest(partition, at_least, read).await
     }
 
     async fn read_newest<T: Send + 'static>(

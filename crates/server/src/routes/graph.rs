@@ -417,8 +417,12 @@ impl Graph for Server {
         request: Request<ResolveRequest>,
     ) -> Result<Response<ResolveReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let ResolveRequest { pin } = request.into_inner();
+        let ResolveRequest { pin, ago_ms } = request.into_inner();
         let epoch = match pin.map(checked).transpose()? {
+            None if let Some(ago) = ago_ms.map(Duration::from_millis) => {
+                let state = self.proposer.for_graph(graph).newest_state(deadline).await?;
+                state.log.last_as_old_as(ago, state.now).max(Epoch::IMPORT).min(state.newest())
+            }
             None => self.proposer.for_graph(graph).newest_epoch(deadline).await?,
             Some(name) => {
                 let missing = || {
