@@ -8,10 +8,10 @@
 
 **Cause.** The late batches lowered the cluster's one limit to 1, and each held that turn for its whole timeout.
 
-**Fix.** A process needs no turn while its last batch was quick. Under a shared overload that frees nobody for long, since the giver raises its limit until batches take twice that time.
+**Fix.** A process needs no turn while its last batch was quick. Under a shared overload that frees nobody for long, since the giver raises its limit until batches take twice that time. The quick job then kept 8.4 batches a second.
 
 **What is left.** A job whose batches are slower than that still queues behind such a job. A limit for each host, beside the cluster's, was not tried.
 
 **Test.** `pacing.rs::a_batch_without_a_turn_frees_its_process_only_for_as_long_as_all_are_quick`. `server/src/reads/turns.rs::late_batches_of_one_job_leave_a_turn_for_another` is expected to fail, and shows what is left.
 
-**Cost.** A job with much smaller batches than the others' does not queue.
+**Cost.** A job with much smaller batches than the others' does not queue. In single runs, 92 like trainers got from 3 to 7 batches each, where they had got 4 to 6, and one of a job's first 124 batches failed, where none had. That may be chance.

@@ -8,7 +8,7 @@
 
 **Cause.** Lateness made work. A cancelled call, a silent call, a long wait for a connection and a read near its deadline each opened connections, thousands a second in all. Reads that had waited for a shuttle left alone, without limit. One thread shook hands with callers that had long gone, and Raft waited behind them.
 
-**Fix.** [The design](../overload.md): one admission, one budget, one read that asks for a lost partition, and two doors.
+**Fix.** [The design](../overload.md): one admission, one budget, one read that asks for a lost partition, and two doors. From 12 to 24 s after the pause, no payment or write then failed, and no connection was opened.
 
 **What failed.** With only the pool's connections bounded, it still collapsed, at 3,700 connections a second. Of those, 88% were each failing read's search for a restore.
 

@@ -24,7 +24,7 @@ The longest wait was 1.14 s if it led, and 0.13 s if not.
 **What failed.** The guess was that TCP's doubling of its delay after each loss makes the long waits. `tcp_thin_linear_timeouts` turns that off, and gained nothing.
 A leader could step down sooner, but a stall of 0.7 s on a busy machine would then cause an election. That was not tried.
 
-**Fix.** A leader whose round is late watches the kernel's counts of TCP segments for 0.4 s. If at least four, and one in sixteen, were sent again, it passes on the lead (`catalog/loss.rs`). A machine that is only busy sends nothing again, so it causes no election.
+**Fix.** A leader whose round is late watches the kernel's counts of TCP segments for 0.4 s. If at least four, and one in sixteen, were sent again, it passes on the lead (`catalog/loss.rs`). [Raft's own connections must show that too](../overload.md#why-leaders-step-down).
 
 Five servers had a network namespace each, and a third of the leader's packets were dropped each way for 6 s, those of four writers included.
 
