@@ -135,5 +135,6 @@ These were reasoned about and not built.
 - A seeded mixture of removals, weights, erasures, feeds, windows, restores and exports ran 314 seeds, and 296 agreed with its model to the end. Two found [a bug of exports](bugs/copy_drops_the_other_end_of_an_erased_link.md), and one matched
   four bytes in a parity file. Fifteen timed out at loads of 100 to 250. In three of those, a purge had not ended 100 s after a `backup --follow` was killed. All three had `--row-step` and `--drop-idle`, as only 11 seeds with erasures had.
   Two were played again to their end, and it did not recur. The cause is not known.
-- All entries of one spot go in one step, so an erasure is refused if a server cannot give 360 bytes to each of those at once.
+- H has not been erased in since the own lists lost their holes.
+- All entries of one spot in a neighbor's list go in one step, so an erasure is refused if a server cannot give 360 bytes to each of those at once.
 - While `shoal backup --follow` runs, some erasures take about 30 s in place of 6 s. If it is killed, a purge waits for the minute in which the log is kept for it.

@@ -1,6 +1,6 @@
 # An erased link of a relation without times stayed in the files
 
-**Status:** fixed, except for imported nodes with a time of creation
+**Status:** fixed, but for [one kind of node](erased_link_of_a_node_imported_with_a_time_stays_in_files.md)
 
 **Found by.** An independent review.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A replay as of a time asks when each drawn neighbor was created, so an erased neighbor kept its handle while any earlier epoch could be read.
 
-**Fix.** The erasure notes which nodes are *ageless*: none of their links was known before they were created. That holds for every node that was written, and for imported ones without a time. Their entries all get one stand-in, which counts as having always been there. Links that wait for the clock lose their neighbors too. An imported node with a time of creation and imported links without dates still keeps its handle, since a replay needs that time, and the time would tell the node.
+**Fix.** The erasure notes which nodes are *ageless*: none of their links was known before they were created. That holds for every node that was written, and for imported ones without a time or without such a link. Their entries all get one stand-in, which counts as having always been there. Links that wait for the clock lose their neighbors too. An imported node with a time of creation and imported links without dates still keeps its handle, since a replay needs that time, and the time would tell the node.
 
 The same change stops taking equal handles of two types for a self-loop, which had kept such a link in any relation.
 
