@@ -9,7 +9,7 @@
 
 use std::time::{Duration, Instant};
 
-use shoal_protocol::turns::{ALWAYS_FAIR, Verdict, fair_time};
+use shoal_protocol::turns::{ALWAYS_FAIR, Verdict, fair_time, straggles};
 
 /// A batch is quick if it takes at most its fair time divided by this. The giver raises its limit up to well over that.
 const QUICK: u32 = 3;
@@ -30,6 +30,8 @@ pub enum Entry {
 pub struct Pacing {
     /// Until when batches need no turn.
     free_until: Option<Instant>,
+    /// Whether the last batch straggled, or ran out of time.
+    pub is_straggler: bool,
     /// When the last batch ended, if it was quick.
     quick_at: Option<Instant>,
     /// The shape of the last batch, and the least time that one of that shape has taken.
@@ -52,6 +54,7 @@ impl Pacing {
     ) -> Verdict {
         let fastest = self.fastest.filter(|it| it.0 == shape).map_or(took, |it| it.1.min(took));
         self.fastest = Some((shape, fastest));
+        self.is_straggler = straggles(took, timeout);
         let is_slow = took > fair_time(timeout, fastest);
         if is_slow || entry == Entry::Queued {
             self.free_until = None;
@@ -70,7 +73,7 @@ impl Pacing {
     /// The verdict of a batch that was unavailable after this long, if that says anything of the load.
     pub fn failed(&mut self, took: Duration) -> Option<Verdict> {
         (took > ALWAYS_FAIR).then(|| {
-            (self.free_until, self.quick_at) = (None, None);
+            (self.free_until, self.quick_at, self.is_straggler) = (None, None, true);
             Verdict::Late
         })
     }
@@ -101,6 +104,17 @@ mod tests {
         assert!(after(pacing, 900, Entry::WithoutTurn).1);
         assert!(!after(pacing, 10, Entry::Queued).1 && !after(pacing, 10, Entry::WithoutTurn).1);
         assert!(after(pacing, 900, Entry::WithoutTurn).1);
+    }
+
+    #[test]
+    fn a_process_is_a_straggler_from_a_late_batch_until_one_has_time_to_spare() {
+        let pacing = &mut Pacing::default();
+        pacing.failed(Duration::from_secs(5));
+        assert!(pacing.is_straggler);
+        for (millis, is_straggler) in [(4000, true), (2000, false)] {
+            after(pacing, millis, Entry::Queued);
+            assert_eq!(pacing.is_straggler, is_straggler);
+        }
     }
 
     #[test]

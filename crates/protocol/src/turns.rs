@@ -29,6 +29,11 @@ pub fn fair_time(timeout: Duration, fastest: Duration) -> Duration {
     timeout.mul_f32(FAIR_SHARE).max(ALWAYS_FAIR).max(by_size)
 }
 
+/// Whether a batch took so long that it is slow whatever its size.
+pub fn straggles(took: Duration, timeout: Duration) -> bool {
+    took > timeout.mul_f32(MOST_SHARE).max(ALWAYS_FAIR)
+}
+
 /// What a client tells the giver at [`Level::SHARED_TURNS`](crate::version::Level::SHARED_TURNS). With it, it promises to
 /// [show that it is alive](crate::reads::Request::KeepTurn) after each standing, and while it has the turn. It may then ask
 /// for its next turn on the same connection.
@@ -38,8 +43,11 @@ pub struct Terms {
     pub shape: u64,
     /// The limit for a new giver to begin with. After another has failed, it is the one which that had learned.
     pub first_limit: u32,
+    /// Whether the client's last batch [straggled](straggles). Such clients have a queue and a limit of their own, so that a job
+    /// behind a narrow link does not hold up the others.
+    pub is_straggler: bool,
 }
-shoal_wire::message! { Terms { 440: shape, 441: first_limit } }
+shoal_wire::message! { Terms { 440: shape, 441: first_limit, 442: is_straggler } }
 
 /// What a server says to a client that has asked for a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

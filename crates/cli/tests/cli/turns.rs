@@ -97,7 +97,7 @@ fn an_idle_server_adds_no_turns() {
 #[test]
 fn a_frozen_trainer_loses_its_turn() {
     let service = Service::start(1);
-    let mut holder = ask(&service, Some(Terms { shape: 0, first_limit: 1 }));
+    let mut holder = ask(&service, Some(Terms { shape: 0, first_limit: 1, is_straggler: false }));
     assert_eq!(holder.next(), Some(Standing::Given { limit: 1 }));
     assert!(ask(&service, None).take(20).any(|it| it == Standing::Given { limit: 1 }));
 }

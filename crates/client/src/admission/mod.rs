@@ -177,6 +177,11 @@ impl Admission {
         lock(&self.state).pacing.needs_turn()
     }
 
+    /// See [`Terms::is_straggler`](shoal_protocol::turns::Terms::is_straggler).
+    pub fn is_straggler(&self) -> bool {
+        lock(&self.state).pacing.is_straggler
+    }
+
     /// Notes a sign that the cluster works.
     pub fn note_progress(&self) {
         lock(&self.state).progress = Some(Instant::now());

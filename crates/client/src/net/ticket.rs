@@ -66,15 +66,16 @@ impl Givers {
     pub fn ticket(
         &self,
         map: &ClusterMap,
-        shape: u64,
+        (shape, is_straggler): (u64, bool),
         timeout: Duration,
         priority: Priority,
     ) -> Ticket<'_> {
         let known = lock(&self.0).limit.filter(|it| it.1.elapsed() < LIMIT_KNOWN_FOR);
         let first_limit =
             known.map_or(map.servers.len().div_ceil(SERVERS_FOR_A_TURN) as u32, |it| it.0);
+        let first_limit = if is_straggler { 1 } else { first_limit };
         let is_shared = map.level >= Level::SHARED_TURNS;
-        let terms = is_shared.then_some(Terms { shape, first_limit });
+        let terms = is_shared.then_some(Terms { shape, first_limit, is_straggler });
         let request = Request::Turn { timeout, priority: Some(priority), terms };
         Ticket {
             givers: self,
@@ -222,7 +223,7 @@ mod tests {
         let map = ClusterMap { servers, level: Level::SHARED_TURNS, ..ClusterMap::default() };
         let (givers, address, mut dialled) = (Givers::default(), silent.local_addr()?, Vec::new());
         for _ in 0..2 {
-            let mut ticket = givers.ticket(&map, 0, Duration::MAX, Priority::Normal);
+            let mut ticket = givers.ticket(&map, (0, false), Duration::MAX, Priority::Normal);
             ticket.listen(&map, Duration::ZERO, |server| {
                 dialled.push(server.0);
                 Link::open(address, &Default::default()).ok()
@@ -239,7 +240,7 @@ mod tests {
         let map = ClusterMap { servers, level: Level::SHARED_TURNS, ..ClusterMap::default() };
         let (givers, mut dialled) = (Givers::default(), Vec::new());
         for _ in 0..4 {
-            let mut ticket = givers.ticket(&map, 0, Duration::MAX, Priority::Normal);
+            let mut ticket = givers.ticket(&map, (0, false), Duration::MAX, Priority::Normal);
             ticket.listen(&map, Duration::ZERO, |server| {
                 dialled.push(server.0);
                 None

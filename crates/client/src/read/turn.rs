@@ -36,7 +36,12 @@ pub fn wait_for_turn<'a, 'p>(
     process
         .givers
         .review(|server, span| lock(&process.health).has_answered_within(server, span, began));
-    let mut ticket = process.givers.ticket(&map, admitted.shape, timeout, cluster.options.priority);
+    let mut ticket = process.givers.ticket(
+        &map,
+        (admitted.shape, process.admission.is_straggler()),
+        timeout,
+        cluster.options.priority,
+    );
     let (mut dials, mut is_queued, mut has_moved) = (0, false, false);
     while dials < MOST_DIALS && (is_queued || is_patient || began.elapsed() < silence) {
         let dial = |server| {

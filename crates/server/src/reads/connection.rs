@@ -125,7 +125,8 @@ async fn give_turn(
     stream: &mut Stream,
     (timeout, priority, terms): (Duration, Priority, Option<Terms>),
 ) -> io::Result<()> {
-    let mut ticket = shared.turns.ask(priority, terms);
+    let turns = shared.turns.of(terms);
+    let mut ticket = turns.ask(priority, terms);
     loop {
         if stream.is_closed() {
             return Err(io::ErrorKind::ConnectionAborted.into());
@@ -153,7 +154,7 @@ async fn give_turn(
             (Request::KeepTurn, 0, _) => {}
             (Request::EndTurn(verdict), 0, _) => {
                 let (shape, took) = (terms.map_or(0, |it| it.shape), began.elapsed());
-                shared.turns.learn(Ended { verdict, shape, took, timeout });
+                turns.learn(Ended { verdict, shape, took, timeout });
                 return Ok(());
             }
             _ => return Err(Malformed("a call during a turn").into()),

@@ -15,7 +15,7 @@ use super::gauge::Gauge;
 use super::holdings::Graphs;
 use super::lines::Lines;
 use super::link::Link;
-use super::turns::Turns;
+use super::turns::Queues;
 use crate::keys::Keys;
 
 /// How many sets of buffers are kept for later calls, and how large one may be.
@@ -30,7 +30,7 @@ pub struct Shared {
     pub lines: Lines,
     /// The calls that are running or waiting for their turn.
     pub calls: Gauge,
-    pub turns: Turns,
+    pub turns: Queues,
     pub link: Link,
     pub host_pace: Mutex<HostPace>,
     /// The Unix socket, while it is open.

@@ -22,6 +22,16 @@ const ROOMY_SHARE: f32 = 0.65;
 /// The most shapes whose fastest batch is remembered.
 const MOST_SHAPES: usize = 1024;
 
+/// The ordinary queue, and that of the [stragglers](Terms::is_straggler).
+#[derive(Default)]
+pub struct Queues([Turns; 2]);
+
+impl Queues {
+    pub fn of(&self, terms: Option<Terms>) -> &Turns {
+        &self.0[usize::from(terms.is_some_and(|it| it.is_straggler))]
+    }
+}
+
 #[derive(Default)]
 pub struct Turns(Mutex<Queue>);
 
@@ -149,7 +159,9 @@ mod tests {
 
     #[test]
     fn a_job_begins_with_one_turn_or_with_the_limit_that_its_client_names() {
-        for (terms, given) in [(None, 1), (Some(Terms { shape: 0, first_limit: 3 }), 3)] {
+        for (terms, given) in
+            [(None, 1), (Some(Terms { shape: 0, first_limit: 3, is_straggler: false }), 3)]
+        {
             let turns = Turns::default();
             let mut tickets = [(); 5].map(|()| turns.ask(Priority::Normal, terms));
             assert_eq!(tickets.iter_mut().map(has_turn).filter(|&it| it).count(), given);
@@ -169,14 +181,15 @@ mod tests {
         assert_eq!(fourth.standing(), Standing::Queued { is_moving: true });
     }
 
-    /// This bug is open: see journal/bugs/one_slow_trainer_holds_the_only_turn_and_stalls_all_others.md.
     #[test]
-    #[should_panic(expected = "the other job waits")]
     fn late_batches_of_one_job_leave_a_turn_for_another() {
-        let (turns, terms) = (Turns::default(), |shape| Some(Terms { shape, first_limit: 2 }));
-        let _slow = turns.ask(Priority::Normal, terms(0));
-        turns.learn(ended(Verdict::Late, 5000));
-        assert!(has_turn(&mut turns.ask(Priority::Normal, terms(1))), "the other job waits");
+        let queues = Queues::default();
+        let [slow, other] = [true, false]
+            .map(|is_straggler| Some(Terms { shape: 0, first_limit: 1, is_straggler }));
+        let _held = queues.of(slow).ask(Priority::Normal, slow);
+        queues.of(slow).learn(ended(Verdict::Late, 5000));
+        assert!(!has_turn(&mut queues.of(slow).ask(Priority::Normal, slow)));
+        assert!(has_turn(&mut queues.of(other).ask(Priority::Normal, other)));
     }
 
     #[test]
