@@ -12,4 +12,4 @@
 
 **Test.** `cli/turns.rs::an_idle_server_adds_no_turns` and `a_frozen_trainer_loses_its_turn`.
 
-**Cost.** A frozen client of the last release keeps its turn until its timeout.
+**Cost.** A frozen client of the last release keeps its turn until its timeout, and for at most 20 s. If that is the server's only turn, the loaders that ask there wait as long.

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use shoal_client::{Loader, Options, Recipe, Source};
@@ -14,25 +15,24 @@ use crate::common::*;
 
 const TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Takes all of the server's turns, and queues this many more trainers. None of them ever ends its turn, so each
-/// has it for its whole timeout, which is one standing.
-fn frozen_trainers(service: &Service, mut queued: u32) -> Vec<TcpStream> {
-    let mut streams = Vec::new();
+/// How long a server lets a silent trainer keep its turn.
+const FROZEN_AFTER: Duration = STANDING_EVERY.saturating_mul(3);
+const TERMS: Terms = Terms { shape: 0, first_limit: 1, is_straggler: false };
+
+/// Takes all of the server's turns, and queues this many more trainers. Each has a long timeout, and freezes as soon as it
+/// has its turn. Their connections stay open for as long as the result is kept.
+fn frozen_trainers(service: &Service, mut queued: u32) -> Vec<JoinHandle<Trainer>> {
+    let mut trainers = Vec::new();
     while queued > 0 {
-        let mut stream = TcpStream::connect(service.cluster.address()).unwrap();
-        let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
-        frames::put(
-            &mut bytes,
-            &Request::Turn { timeout: STANDING_EVERY, priority: None, terms: None },
-            |_| (),
-        );
-        stream.write_all(&bytes).unwrap();
-        inbox.fill(&mut stream).unwrap();
-        let (reply, _): (Reply, _) = inbox.take().unwrap().unwrap();
-        queued -= u32::from(!matches!(reply, Reply::Turn(Standing::Given { .. })));
-        streams.push(stream);
+        let mut trainer = Trainer::ask(service, Some(TERMS));
+        let is_queued = matches!(trainer.next().unwrap(), Standing::Queued { .. });
+        queued -= u32::from(is_queued);
+        trainers.push(std::thread::spawn(move || {
+            is_queued.then(|| trainer.find(|it| matches!(it, Standing::Given { .. })));
+            trainer
+        }));
     }
-    streams
+    trainers
 }
 
 fn recipe() -> Recipe {
@@ -49,7 +49,7 @@ fn waiting_loader(service: &Service) -> Loader {
 fn a_loader_waits_beyond_its_timeout_and_an_ordinary_call_leaves_a_queue_that_stands_still() {
     let (service, recipe) = (Service::start(1), recipe());
     let sample = recipe.sample(&service.graph.ids[..64], None, 7);
-    let _frozen = frozen_trainers(&service, 3 * TIMEOUT.div_duration_f32(STANDING_EVERY) as u32);
+    let _frozen = frozen_trainers(&service, 3 * TIMEOUT.div_duration_f32(FROZEN_AFTER) as u32);
     let mut loader = waiting_loader(&service);
 
     let hurried = service.client_with(Options { timeout: TIMEOUT, ..Options::default() });
@@ -70,34 +70,58 @@ fn a_queued_loader_fails_if_the_cluster_is_down() {
     assert!(matches!(error, Error::Unavailable { ref partitions, .. } if !partitions.is_empty()));
 }
 
-/// Asks for a turn without ever ending it, and yields the standings.
-fn ask(service: &Service, terms: Option<Terms>) -> impl Iterator<Item = Standing> + use<> {
-    let mut stream = TcpStream::connect(service.cluster.address()).unwrap();
-    let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
-    frames::put(&mut bytes, &Request::Turn { timeout: PATIENCE, priority: None, terms }, |_| ());
-    stream.write_all(&bytes).unwrap();
-    std::iter::repeat_with(move || {
+/// A trainer that asks for a turn and never ends it. It yields its standings, until its connection fails.
+struct Trainer {
+    stream: TcpStream,
+    inbox: Inbox,
+    has_terms: bool,
+}
+
+impl Trainer {
+    fn ask(service: &Service, terms: Option<Terms>) -> Self {
+        let mut stream = TcpStream::connect(service.cluster.address()).unwrap();
+        let mut bytes = frames::greeting(None);
+        frames::put(
+            &mut bytes,
+            &Request::Turn { timeout: PATIENCE, priority: None, terms },
+            |_| (),
+        );
+        stream.write_all(&bytes).unwrap();
+        Self { stream, inbox: Inbox::new(0), has_terms: terms.is_some() }
+    }
+}
+
+impl Iterator for Trainer {
+    type Item = Standing;
+
+    fn next(&mut self) -> Option<Standing> {
         loop {
-            if let Some((Reply::Turn(standing), _)) = inbox.take().unwrap() {
-                return standing;
+            if let Some((Reply::Turn(standing), _)) = self.inbox.take().unwrap() {
+                if self.has_terms && matches!(standing, Standing::Queued { .. }) {
+                    let mut bytes = Vec::new();
+                    frames::put(&mut bytes, &Request::KeepTurn, |_| ());
+                    self.stream.write_all(&bytes).ok()?;
+                }
+                return Some(standing);
             }
-            inbox.fill(&mut stream).unwrap();
+            self.inbox.fill(&mut self.stream).ok()?;
         }
-    })
+    }
 }
 
 #[test]
 fn an_idle_server_adds_no_turns() {
     let service = Service::start(1);
-    let mut holder = ask(&service, None);
+    let mut holder = Trainer::ask(&service, None);
     assert_eq!(holder.next(), Some(Standing::Given { limit: 1 }));
-    assert!(ask(&service, None).take(4).all(|it| it == Standing::Queued { is_moving: false }));
+    let standings = Vec::from_iter(Trainer::ask(&service, None).take(4));
+    assert_eq!(standings, [Standing::Queued { is_moving: false }; 4]);
 }
 
 #[test]
 fn a_frozen_trainer_loses_its_turn() {
     let service = Service::start(1);
-    let mut holder = ask(&service, Some(Terms { shape: 0, first_limit: 1, is_straggler: false }));
+    let mut holder = Trainer::ask(&service, Some(TERMS));
     assert_eq!(holder.next(), Some(Standing::Given { limit: 1 }));
-    assert!(ask(&service, None).take(20).any(|it| it == Standing::Given { limit: 1 }));
+    assert!(Trainer::ask(&service, None).take(20).any(|it| it == Standing::Given { limit: 1 }));
 }

@@ -212,7 +212,7 @@ mod tests {
         assert_eq!(given_after(Verdict::Quick, 100), 41);
         // These clients have never seen a faster batch.
         assert_eq!(given_after(Verdict::Fair, 2000), 41);
-        assert!(given_after(Verdict::Slow, 2000) < 30);
+        assert_eq!(given_after(Verdict::Slow, 2000), 27);
         assert_eq!(given_after(Verdict::Late, 5000), 1);
     }
 }
