@@ -198,7 +198,8 @@ def test_a_copy_that_no_feed_writes_to_can_erase(servers):
 def test_an_erasure_that_a_swap_overtakes_says_so(servers):
     cluster, edges = servers(1).up(), {"src": [1, 2], "dst": [3, 3], "t": [0, 0]}
     graph = imported(cluster, None, edges, time="t")
-    graph.set_feeds(["a"], idle_after="1h")
+    graph.set_feeds(["a", "b"], idle_after="1h")
+    graph.write(src=[2], dst=[3], time=[5], bookmark=("a", "", "1"))
     copy_of(cluster)
     with ThreadPoolExecutor() as pool:
         erasing = pool.submit(graph.erase, [1], wait=False)
@@ -207,6 +208,29 @@ def test_an_erasure_that_a_swap_overtakes_says_so(servers):
         cluster.must("swap", "default", "copy")
         with pytest.raises(shoal.InvalidArgument, match="swapped out during the call"):
             erasing.result()
+
+
+def test_an_erasure_that_is_sent_again_after_a_swap_says_so(servers):
+    cluster, edges = servers(1).up(), {"src": [1, 2], "dst": [3, 3], "t": [0, 0]}
+    graph = imported(cluster, None, edges, time="t")
+    graph.set_feeds(["a", "b"], idle_after="1h")
+    graph.write(src=[2], dst=[3], time=[5], bookmark=("a", "", "1"))
+    copy_of(cluster)
+    words = [BIN / "shoal", "erase", "--cluster", cluster.address, "--no-wait", "1"]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as caller:
+        # It waits for the feed. Its request is lost with the server, and the next follows the swap.
+        with suppress(subprocess.TimeoutExpired):
+            caller.wait(5)
+        caller.send_signal(signal.SIGSTOP)
+        try:
+            cluster.kill(0)
+            cluster.up().must("swap", "default", "copy")
+        finally:
+            caller.send_signal(signal.SIGCONT)
+        said = caller.communicate()[1]
+    # On a crowded machine it may have begun only after the swap, and so in the new graph.
+    has_erased = cluster.connect().num_nodes == 2
+    assert has_erased or (caller.returncode != 0 and "swapped out during the call" in said)
 
 
 def test_a_purge_passes_over_stray_files_and_names_folders_that_are_set_aside(servers):
