@@ -94,12 +94,14 @@ simulate: ## Put the catalog's Raft group through 10,000 simulated storms, or SE
 
 # A cluster under this load wants about four cores to keep its time limits.
 JOBS ?= $(shell echo $$((($(CORES) + 3) / 4)))
-faults: build .venv/.test ## Inflict 960 faults on 72 real clusters, JOBS at a time, and check every promise
+faults: build .venv/.test ## Inflict 1,024 faults on 80 real clusters, JOBS at a time, and check every promise
 	$(BIN)/shoal check --seeds 50 --faults 14 --servers 5,3,5,7 \
 		--jobs $(JOBS) --json benchmarks/faults/one-machine.json
 	$(BIN)/shoal check --time --seeds 12 --faults 14 --servers 5,3,5,7 --jobs $(JOBS)
 	$(BIN)/shoal check --only feed-lags,feed-stops --seeds 4 --faults 2 --servers 5,3 --jobs $(JOBS)
 	$(BIN)/shoal check --long-history --seeds 6 --faults 14 --servers 5,3 --jobs $(JOBS)
+	$(BIN)/shoal check --restored --seeds 4 --faults 14 --servers 5,3 --jobs $(JOBS)
+	$(BIN)/shoal check --only stall,burst --seeds 4 --faults 2 --servers 5,3 --jobs $(JOBS)
 	cargo test --test cli -- rebuilds:: --ignored
 	$(BIN)/python benchmarks/backups/loss.py $(BIN)/shoal
 
