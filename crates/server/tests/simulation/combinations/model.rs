@@ -297,10 +297,18 @@ impl Graph {
         Ok(())
     }
 
-    /// Whether a sequence reaches so far that a node of it may go idle, for all that a gateway can know.
+    /// Whether a write reaches so far that a node of it may go idle, for all that a gateway can know.
     /// A node that is missing may be created by another write, as early as the clock.
     pub fn may_split(&self, write: &WriteRequest) -> bool {
-        let records = self.records(write);
+        let mut records = self.records(write);
+        if write.sequence.is_none() {
+            let ends = write.src.iter().zip(&write.dst).map(|(&src, &dst)| [src, dst]);
+            let last = write.time.iter().copied().fold(self.latest, Time::max);
+            let row_times = write.row_time.iter().copied().chain(std::iter::repeat(last));
+            records.extend(write.time.iter().copied().zip(ends));
+            records.extend(row_times.zip(write.ids.iter().map(|&id| [id; 2])));
+            records.sort_unstable();
+        }
         let [(first, _), ..] = records[..] else { return false };
         let [.., (before_last, _), _] = records[..] else { return false };
         let active = |id| self.nodes.get(&id).map_or(self.clock, |node| node.active);
@@ -430,12 +438,16 @@ impl Graph {
                 return Err("the records of a sequence are out of order");
             }
         }
+        // A feed that is behind the clock is late only by the time that it had reached.
+        let reached = write.bookmark.as_ref().and_then(|it| self.feeds.get(&it.name));
+        let expected =
+            reached.filter(|&&it| it > Time::MIN).map_or(self.clock, |&it| it.min(self.clock));
         for &time in write.time.iter().chain(&write.row_time) {
             if time == Time::MIN || time == Time::MAX {
                 return Err("a time is not valid");
             }
             if self.latest > Time::MIN
-                && (timed.max_late.is_some_and(|limit| self.clock.saturating_sub(time) > limit)
+                && (timed.max_late.is_some_and(|limit| expected.saturating_sub(time) > limit)
                     || timed.max_jump.is_some_and(|limit| time - self.latest > limit))
             {
                 return Err("a time is too far from the clock");
