@@ -175,6 +175,10 @@ def test_removals_take_the_late_edges_of_a_feed_that_was_idle(
         assert ids is not None
         assert ids.tolist() == [1, 5, 6]
     assert graph.num_edges == 3
+    # Any other writer has seen the removals, and may correct what they took.
+    for bookmark in (None, ("reversals", "", "")):
+        graph.write(src=[1], dst=[2], e_id=[99], time=[50], bookmark=bookmark)
+    assert graph.num_edges == 5
 
 
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
@@ -193,3 +197,26 @@ def test_a_feed_that_was_idle_goes_on_however_far_the_clock_has_gone(servers: Ma
         with pytest.raises(shoal.InvalidArgument, match="--max-late"):
             write(feed, time)
     assert [write("stopped", 106).late, write("unstarted", 101).late] == [1, 1]
+
+
+class SwappedError(Exception):
+    """A copy with other edges went into service."""
+
+
+@pytest.mark.xfail(strict=True, raises=SwappedError, reason="a tie goes by the order of commits")
+def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(servers: Make) -> None:
+    cluster = servers(1).up()
+    three_payments(cluster)
+    newest(cluster).set_feeds(["payments", "chargebacks"], idle_after="1h")
+    copy(cluster)
+    records = {
+        "payments": [{"src": 1, "dst": 4, "ts": 5}, {"src": 1, "dst": 5, "ts": 9}],
+        "chargebacks": [chargeback(4, 5), chargeback(3, 9)],
+    }
+    for graph, order in ("default", 1), ("next", -1):
+        for feed in list(records)[::order]:
+            ingest(cluster, graph, feed, *records[feed])
+    before = sorted(newest(cluster).sample([1], [-1]).time.tolist())
+    cluster.command("swap", "default", "next")
+    if sorted(newest(cluster).sample([1], [-1]).time.tolist()) != before:
+        raise SwappedError
