@@ -10,6 +10,8 @@
 
 **Fix.** A copy notes the earliest record of each feed that was late because its clock had gone on without that feed. A swap or a drop is refused if the same feed has reached that time in the older graph.
 
+The first version also refused a faithful copy whose feed was behind the clock at the export, and so late in both graphs. A tester found that. Lateness is now excused up to the exported clock, and as far as the parent's clock is known to have gone on without the feed.
+
 The other choice was that a copy's feed never goes idle while it is behind its place in the parent. That would save the renewal, but it breaks the promise that an idle feed holds no other back: a copy that is given only some of the feeds would wait for ever.
 
 The opposite case is not noticed. A feed that was idle and then late in the parent may be on time in the copy, whose past then has records sooner than the parent's had them. Nothing is lost by that.

@@ -68,7 +68,8 @@ pub fn passed(name: &str) -> String {
     format!("{PASSED_PREFIX}{:016x}", digest_of_name(name))
 }
 
-/// The name of the bookmark that holds the earliest time with which a copy's `feed` was late because it had been idle.
+/// The name of the bookmark that holds two times: the earliest with which a copy's `feed` was late because it had been
+/// idle, and the clock up to which it would have been late in the parent too.
 pub fn overtaken(feed: &str) -> String {
     format!("{OVERTAKEN_PREFIX}{:016x}", digest_of_name(feed))
 }

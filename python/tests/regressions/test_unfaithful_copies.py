@@ -80,3 +80,31 @@ def test_a_feed_may_be_late_with_records_that_only_the_copy_has(one: Servers) ->
     let_wires_go_idle(new, 40)
     write(new, "wires", 30)
     assert "was idle" not in refusal(one, "swap", "default", "next")
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_feed_may_be_late_in_both_graphs_alike(one: Servers) -> None:
+    old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "t": [50]}, time="t")
+    old.set_feeds(["cards", "wires"], idle_after="1h")
+    for graph in old, copy(one):
+        write(graph, "wires", 10)
+        write(graph, "wires", 20)
+    one.must("swap", "default", "next")
+
+
+class SwapPassedError(Exception):
+    """A copy with another past was put into service."""
+
+
+@pytest.mark.xfail(strict=True, raises=SwapPassedError, reason="only feeds' lateness is noted")
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_feed_that_is_declared_after_the_export_must_not_be_late_either(one: Servers) -> None:
+    old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "t": [0]}, time="t")
+    new = copy(one)
+    old.set_feeds(["cards", "wires"], idle_after="1h")
+    for graph in old, new:
+        for feed, time in ("cards", 20), ("wires", 10), ("wires", 20):
+            write(graph, feed, time)
+    new.set_feeds(["cards", "wires"], idle_after="1h")
+    if one.command("swap", "default", "next").returncode == 0:
+        raise SwapPassedError

@@ -64,10 +64,12 @@ impl Clock {
         }
     }
 
-    /// Whether a record of this `time` is late only because the clock has gone on without its feed, further than the parent's had.
-    pub fn has_overtaken(&self, name: Option<&str>, time: Time) -> bool {
-        let held = self.feed(name).map(|it| it.reached.max(it.passed).unwrap_or(Time::MIN));
-        held.is_some_and(|held| held.max(time) < self.now)
+    /// If a record of this `time` is late because the clock has gone on without its feed, how far the parent's clock is
+    /// known to have done the same.
+    pub fn has_overtaken(&self, name: &str, time: Time) -> Option<Time> {
+        let feed =
+            self.feed(Some(name)).filter(|it| it.reached.max(Some(time)) < Some(self.now))?;
+        Some(feed.passed.unwrap_or(Time::MIN))
     }
 
     /// The latest time that the graph has been given, with what the graph that it is a copy of had ahead of its clock.

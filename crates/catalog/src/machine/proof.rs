@@ -79,26 +79,34 @@ impl Catalog {
 
     /// Notes a write to a copy that is late because its feed had been idle. Its parent may have had it on time.
     fn note_overtaken_feed(&mut self, commit: &Commit) {
-        let Some((feed, times)) = commit.feed().zip(commit.times) else { return };
-        let is_late =
-            self.clock.as_ref().is_some_and(|it| it.has_overtaken(Some(feed), times.earliest));
-        if is_late && !self.bookmarks.get(PARENT).is_empty() {
-            let earliest =
-                self.overtaken_at(feed).map_or(times.earliest, |it| it.min(times.earliest));
-            self.bookmarks.set(&overtaken(feed), earliest.to_le_bytes());
-        }
+        let is_copy = !self.bookmarks.get(PARENT).is_empty();
+        let Some((feed, times)) = commit.feed().zip(commit.times).filter(|_| is_copy) else {
+            return;
+        };
+        let Some(clock) = &self.clock else { return };
+        let Some(passed) = clock.has_overtaken(feed, times.earliest) else { return };
+        // As far as the parent's clock had come without the feed, its records are late in both graphs alike.
+        let exported = self.state.schema().and_then(|it| Some(it.timed?.first_clock));
+        let [earliest, excused] = self.overtaking_of(feed).unwrap_or([Time::MAX, Time::MIN]);
+        let excused = excused.max(passed).max(exported.unwrap_or(Time::MIN));
+        let earliest = if excused < clock.now() { earliest.min(times.earliest) } else { earliest };
+        self.bookmarks.set(&overtaken(feed), [earliest, excused].map(Time::to_le_bytes).concat());
     }
 
-    fn overtaken_at(&self, feed: &str) -> Option<Time> {
-        self.bookmarks.get(&overtaken(feed)).try_into().ok().map(Time::from_le_bytes)
+    /// What the bookmark [`overtaken`] holds.
+    fn overtaking_of(&self, feed: &str) -> Option<[Time; 2]> {
+        let (&[earliest, excused], []) = self.bookmarks.get(&overtaken(feed)).as_chunks() else {
+            return None;
+        };
+        Some([earliest, excused].map(Time::from_le_bytes))
     }
 
     /// A feed that has been overtaken in a younger `heir`, at a time which it has reached here.
     fn feed_overtaken_in(&self, heir: &Self) -> Option<String> {
         let clock = self.clock.as_ref().filter(|_| self.begun < heir.begun)?;
         let mut feeds = clock.status(self.state.now).feeds.into_iter();
-        let found =
-            feeds.find(|it| heir.overtaken_at(&it.name).is_some_and(|at| Some(at) <= it.reached));
+        let found = feeds
+            .find(|it| heir.overtaking_of(&it.name).is_some_and(|[at, _]| Some(at) <= it.reached));
         found.map(|it| it.name)
     }
 
