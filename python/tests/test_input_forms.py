@@ -207,9 +207,9 @@ def test_no_write_rounds_an_integer_unasked(address: str, load: Load) -> None:
         line = json.dumps({"id": 1, "x": [value]})
         said = subprocess.run(ingest, input=line, capture_output=True, text=True).stderr
         assert f"line 1: x has {value}, which float32 cannot hold exactly" in said
-    assert subprocess.run(
-        [*ingest, "--round"], input=line, capture_output=True, text=True
-    ).returncode
+    done = subprocess.run([*ingest, "--round"], input=line, capture_output=True, text=True)
+    assert done.returncode
+    assert f"line 1: x has {code}, which float32 cannot hold exactly" in done.stderr
     run(*ingest, "--round", input=json.dumps({"id": 1, "x": [float(code)]}))
     graph.bookmark("feed")
     assert graph.features([1]).x.tolist() == [[46_816_080]]

@@ -210,8 +210,8 @@ def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(servers: Ma
     newest(cluster).set_feeds(["payments", "chargebacks"], idle_after="1h")
     copy(cluster)
     records = {
-        "payments": [{"src": 1, "dst": 4, "ts": 5}, {"src": 1, "dst": 5, "ts": 9}],
-        "chargebacks": [chargeback(4, 5), chargeback(3, 9)],
+        "payments": [{"src": 1, "dst": 3, "ts": 5}, {"src": 1, "dst": 2, "ts": 9}],
+        "chargebacks": [chargeback(3, 5), chargeback(1, 9)],
     }
     for graph, order in ("default", 1), ("next", -1):
         for feed in list(records)[::order]:
@@ -220,3 +220,29 @@ def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(servers: Ma
     cluster.command("swap", "default", "next")
     if sorted(newest(cluster).sample([1], [-1]).time.tolist()) != before:
         raise SwappedError
+
+
+class SparedError(Exception):
+    """An edge stayed although its removal was acknowledged."""
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+@pytest.mark.xfail(strict=True, raises=SparedError, reason="its partition has not seen the removal")
+def test_a_removal_takes_a_late_edge_that_creates_its_idle_node_anew(servers: Make) -> None:
+    cards = list(range(1, 17))
+    edges = {"src": cards, "dst": [it + 100 for it in cards], "ts": [0] * 16}
+    rules: dict[str, Any] = {"time": "ts", "window": 50, "drop_idle": True, "partitions": 4}
+    graph = shoal.import_graph(servers(1).up().address, None, edges, **rules)
+
+    def reverse(src: list[int], dst: list[int], known_at: int) -> int | None:
+        removal = {"src": src, "dst": dst, "known_at": [known_at] * len(src)}
+        return graph.write(remove=removal, bookmark=("reversals", "", "")).clock
+
+    graph.set_feeds(["payments", "reversals"], idle_after="1s")
+    reverse(edges["src"], edges["dst"], 40)
+    eventually(lambda: reverse([1], [1], 60) == 60)
+    for card in reversed(cards):
+        payment: dict[str, Any] = {"src": [card], "dst": [card + 100], "time": [30]}
+        graph.write(**payment, create_missing=True, bookmark=("payments", "", ""))
+    if len(graph.sample(edges["src"] + edges["dst"], [-1]).time):
+        raise SparedError

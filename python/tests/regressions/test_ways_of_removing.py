@@ -75,6 +75,7 @@ def test_each_way_removes_the_same_edges_or_refuses(
     (messages, services), (name, _) = generated, payments(cluster, **options)
 
     def ingest(*source: Any, **how: Any) -> None:
+        source += ("--time", "ts") * ("e_id" in record and "ts" in record)
         done = cluster.command("ingest", "--graph", name, "--name", "a", "--remove", *source, **how)
         if done.returncode:
             raise shoal.InvalidArgument(done.stderr)
@@ -135,6 +136,18 @@ def test_an_ingest_ignores_no_field_that_may_name_an_edge(
         assert (done.returncode, amounts(cluster, name)) == (
             (1, [0, 1, 2]) if is_refused else (0, [])
         )
+
+
+def test_a_time_beside_an_id_is_refused_until_it_is_named(cluster: Servers, tmp_path: Path) -> None:
+    record = {"src": 1, "dst": 2, "e_id": 71, "ts": MADE[1], **KNOWN}
+    pd.DataFrame([record]).to_csv(tmp_path / "a.csv", index=False)
+    for source in ([], ["--edges", tmp_path / "a.csv"]):
+        name, _ = payments(cluster, **TIMES, edge_id="e_id")
+        words = ["ingest", "--graph", name, "--name", "a", "--remove", *source]
+        assert "name it with --time" in refusal(cluster, *words, input=lines(record))
+        assert amounts(cluster, name) == [0, 1, 2]
+        cluster.must(*words, "--time", "ts", input=lines(record))
+        assert amounts(cluster, name) == [0, 2]
 
 
 def test_lines_may_differ_in_whether_they_give_a_time(cluster: Servers) -> None:

@@ -238,7 +238,7 @@ impl Backlog {
                 break;
             }
             if let Some(removals) = removals {
-                match removals.check_order(record.time(), record.known_at()) {
+                match removals.check_time(record.time(), record.known_at()) {
                     Err(_) if place > 0 => break,
                     checked => checked?,
                 }

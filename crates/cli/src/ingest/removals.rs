@@ -61,11 +61,18 @@ impl RemovalFields {
         }
     }
 
-    /// Refuses a time that nobody has named, if it is no earlier than its removal. It is then probably the removal's
-    /// own, and would match no edge.
-    pub fn check_order(&self, time: Option<Time>, known_at: Option<Time>) -> Result<()> {
+    /// Refuses a time that nobody has named, if an id names the edge already or the time is no earlier than its
+    /// removal. It may then be the removal's own, and would match no edge.
+    pub fn check_time(&self, time: Option<Time>, known_at: Option<Time>) -> Result<()> {
+        let Some(time) = time.filter(|_| !self.is_time_named) else { return Ok(()) };
         ensure!(
-            self.is_time_named || time.zip(known_at).is_none_or(|(time, known_at)| time < known_at),
+            !self.edges_have_ids,
+            "nothing was removed by a record that has a time beside its edge's id, since that may be the time of the \
+             removal. If it says when the edge was made, name it with --time. If not, leave it out. \
+             If this ingest has written records before, give only the new ones, under a new --name"
+        );
+        ensure!(
+            known_at.is_none_or(|known_at| time < known_at),
             "nothing was removed by a record whose time is no earlier than its {KNOWN_AT}, and so may be that of the \
              removal. Leave that out. If it says when the edge was made, name it with --time"
         );

@@ -85,8 +85,12 @@ impl Run {
                     Write { src, dst, time, ids, x, create_missing: true, ..Write::default() };
                 let epoch = match client.write(&write, &CALL) {
                     Err(Error::InvalidArgument(why))
-                        if why.contains("split it") && src.len() > 1 =>
+                        if why.contains("may go idle") && src.len() > 1 =>
                     {
+                        let horizon = time[time.len() - 1] - WINDOW;
+                        let nodes = src.iter().chain(dst);
+                        let mut latest = nodes.filter_map(|&id| self.activity.latest(history, id));
+                        assert!(latest.any(|it| it < horizon), "{why}");
                         end = start + src.len() / 2;
                         continue;
                     }

@@ -271,7 +271,7 @@ impl<G: Subject> Run<G> {
                 graph.after(&write).is_err() || (is_to_split && graph.may_split(&write))
             });
             self.idleness.waited += usize::from(is_waiting(&error));
-            self.idleness.split += usize::from(is_to_split);
+            self.idleness.split += usize::from(is_to_split && write.sequence.is_some());
             assert!(had_a_reason, "{} is valid, but was refused: {error}", write.key);
             self.world.give_up(&write);
         }
