@@ -13,6 +13,7 @@ import pytest
 
 from cluster import Cluster
 from time_model.play import play_seed
+from time_model.scenario import FIRST_WAITING_SEED
 
 SEEDS = range(*map(int, os.environ.get("SHOAL_TIME_SEEDS", "0-60").split("-")))
 SHARES = 3
@@ -51,6 +52,15 @@ def test_removals_give_what_the_model_does(
 ) -> None:
     must_occur = ["removed edges", "overtaken edges", "removals of missing ends", "copies"]
     play_all(start_cluster(1).address, tmp_path, REMOVING, True, [*must_occur, "restores"])
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_backfills_that_wait_give_what_the_model_does(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    seeds = range(FIRST_WAITING_SEED, FIRST_WAITING_SEED + 30)
+    play_all(start_cluster(1).address, tmp_path, seeds, False, ["backfills that wait"])
 
 
 def play_all(

@@ -167,7 +167,7 @@ class TimedModel:
             self.active[node] = max(self.active.get(node, time), time)
 
     def may_go_idle_within(self, write: dict) -> bool:
-        """Whether a write's last time makes one of its nodes idle. A new one is as old as the clock."""
+        """Whether a write's last time makes one of its nodes idle. New ones date from the clock."""
         if not self.spec.idle:
             return False
         last = max([self.clock, *write["time"], *write.get("row_time", [])])

@@ -232,7 +232,7 @@ def test_a_removal_takes_a_late_edge_that_creates_its_idle_node_anew(servers: Ma
     cards = list(range(1, 17))
     edges = {"src": cards, "dst": [it + 100 for it in cards], "ts": [0] * 16}
     rules: dict[str, Any] = {"time": "ts", "window": 50, "drop_idle": True, "partitions": 4}
-    graph = shoal.import_graph(servers(1).up().address, None, edges, **rules)
+    graph = shoal.import_graph(servers(1).up().address, None, edges, max_jump=100, **rules)
 
     def reverse(src: list[int], dst: list[int], known_at: int) -> int | None:
         removal = {"src": src, "dst": dst, "known_at": [known_at] * len(src)}

@@ -216,6 +216,7 @@ class Play:
         rows = tuple(it for it in rows if model.life(it.node))
         # For those the command waits, until the operator has moved the clock past their rows.
         waiting = model.may_precede(rows)
+        rows = tuple(it for it in rows if self.scenario.backfills_wait or it.node not in waiting)
         until = max((given_or(it, clock) for it in rows if it.node in waiting), default=clock)
         model.clock = until
         rows = tuple(it for it in rows if model.life(it.node))

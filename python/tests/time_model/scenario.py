@@ -30,6 +30,8 @@ X, CODES, ADDED, BACKFILLED = "x", "codes", "added", "backfilled"
 # Times run from 0 to about END, and the import has those up to START.
 START, END = 12, 130
 OUTSIDER = "outsider"
+# From this seed on, backfills wait for feeds.
+FIRST_WAITING_SEED = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,8 @@ class Scenario:
     records: dict[str, list[Record]]
     # Every writer is a feed or alone, and is in order. All records have times, and no two the same.
     has_one_graph: bool
+    # Whether a backfill also has the rows for which it must wait.
+    backfills_wait: bool = False
 
     @property
     def types(self) -> list[str]:
@@ -128,6 +132,7 @@ def scenario(seed: int) -> Scenario:
         imported=tuple(imported),
         records=records,
         has_one_graph=has_one_graph,
+        backfills_wait=seed >= FIRST_WAITING_SEED,
     )
 
 
