@@ -30,7 +30,8 @@ The seeds mix types, a relation without times, groups, string ids, steps, window
 | A copy refused a wholly late sequence that its original took. | Fixed. |
 | While rule changes were being built, `keep_rows` replaced rows in a graph without times. The simulation's model showed it. | Fixed before it was merged. |
 
-**A plain write decided idleness once, and so kept a node that would have gone idle between its records.** It is [now refused](bugs/cut_into_writes_decides_whether_a_row_is_dropped.md), and the model demands that.
+**[One dependence on the cut remains](bugs/cut_into_writes_decides_whether_a_row_is_dropped.md), by the rule's own words.** A plain write decides idleness once, by the time reached before it. So a node that would go idle between two of its records is kept, and is dropped if they are
+written apart. A sequence is refused instead. Plays that must give one graph therefore cut such plain writes, and the others follow the rule.
 
 The model was wrong four times. `ack.late` goes by `time` even beside a `known_at`. A gateway may ask for a sequence to be split when a node only could go idle. An undated row follows imported rows group by group.
 And of several imported rows that are older than their node, the manual did not say which is its first. It now says the oldest.

@@ -1,6 +1,6 @@
-# How records were cut into writes decided whether a node was dropped
+# How records are cut into writes decides whether a node is dropped
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** An independent review.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A plain write decides idleness once, by the time that was reached before it.
 
-**Fix.** `server/src/gateway/cuts.rs` refuses a plain write if one of its nodes would go idle before its own record, and names the time at which to split it. A sequence's check goes by the write's span alone, and would have refused far more: every write of many rows with one time, and those that need only wait. Dropping the node within the write is not possible while another feed holds the clock, which the write's own feed would then have to pass.
+**Fix.** Refusing such a write, with the time at which to split it, was built (161a3b86) and taken back. It gave one graph in the model of time, but every writer to such a graph must then learn to split, and the audit, the benchmark and the fault tests could only be made to pass by asking less. The gateway or the client would have to split the write, which then is no longer atomic. Dropping the node within the write is not possible while another feed holds the clock.
 
-**Test.** `regressions/test_backfills_and_lateness.py`: `test_a_write_within_which_a_node_goes_idle_must_be_split`.
+**Test.** `regressions/test_backfills_and_lateness.py`: `test_a_node_goes_idle_however_records_are_cut_into_writes`, a strict xfail.
 
-**Cost.** A writer to such a graph must split a write when it is told to, which takes a node that returns within the write's own span after it goes idle. A write with a node that is so close asks the catalog for its clock.
+**Cost.** None.

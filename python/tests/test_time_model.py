@@ -32,7 +32,7 @@ MUST_OCCUR = [
         "restores",
     ],
     *["idle nodes", "nodes made anew", "waits in doubt", "sequences in doubt", "unknown ends"],
-    *["seeds with one graph", "plain writes in doubt", "refusals of records without times"],
+    *["seeds with one graph", "refusals of records without times"],
 ]
 
 

@@ -346,11 +346,9 @@ class TimedChecker(Checker):
         self.counts["rows_from_cache"] += read.get("stats", {}).get("rows_from_cache", 0)
 
     def true(self, model, call):
-        """Whether an error that needs a reason is justified by the model's present state."""
+        """Whether an UnknownNode or TimeExpired error is justified by the model's present state."""
         if call["op"] == "write":
             intent = self.intents[call["key"]]
-            if is_to_split(call):
-                return model.may_go_idle_within(intent)
             ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
             if intent.get("create_missing") or not set(call["unknown"]) <= ends:
                 return False
@@ -364,11 +362,11 @@ class TimedChecker(Checker):
         return call["unknown"] and set(call["unknown"]) <= unknown
 
     def refusals(self):
-        """Yields each error that needs a reason, with the epochs that it may be from."""
+        """Yields each UnknownNode or TimeExpired error, with the epochs that it may be from."""
         begun = Highest((e["t0"], e["epoch"]) for e in self.commits)
         acked = Highest((e["t1"], e["epoch"]) for e in self.order)
         for call in self.calls:
-            if needs_a_reason(call):
+            if call.get("error") in ("UnknownNode", "TimeExpired"):
                 floor = acked if call["op"] == "write" else self.floors.get(call["client"])
                 first = call.get("at", floor.before(call["t0"]) if floor else 0)
                 yield first, call.get("at", max(first, begun.before(call["t1"]))), call
@@ -451,22 +449,13 @@ class TimedChecker(Checker):
         self.known = {}
 
     def explained(self, call):
-        if needs_a_reason(call):
+        if call["error"] in ("UnknownNode", "TimeExpired"):
             return id(call) in self.justified
         if call["error"] == "InvalidArgument" and "invalid" in self.intents.get(
             call.get("key"), {}
         ):
             return True
         return super().explained(call)
-
-
-def is_to_split(call: dict) -> bool:
-    return "may go idle between this write's records" in call.get("message", "")
-
-
-def needs_a_reason(call: dict) -> bool:
-    """Whether a call was refused in a way that only some states of the graph allow."""
-    return call.get("error") in ("UnknownNode", "TimeExpired") or is_to_split(call)
 
 
 def corruptions(config, events):

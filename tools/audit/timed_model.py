@@ -166,15 +166,6 @@ class TimedModel:
         for node in src, dst:
             self.active[node] = max(self.active.get(node, time), time)
 
-    def may_go_idle_within(self, write: dict) -> bool:
-        """Whether a write's last time makes one of its nodes idle. New ones date from the clock."""
-        if not self.spec.idle:
-            return False
-        last = max([self.clock, *write["time"], *write.get("row_time", [])])
-        nodes = {*write["src"], *write["dst"], *write["ids"]}
-        active = [self.active[it] if self.exists(it) else self.clock for it in nodes]
-        return min(active) < last - self.window
-
     def in_doubt(self, write: dict) -> set[int]:
         """A write's nodes that are alive by the clock, and idle by the time of its own feed."""
         if not self.spec.idle or "feed" not in write:

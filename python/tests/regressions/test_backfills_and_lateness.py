@@ -47,23 +47,21 @@ def test_a_late_edge_of_a_relation_without_times_is_counted(servers: Make) -> No
         assert graph.write(edges={USES: pair | {"known_at": [50]}}).late == 1
 
 
-@pytest.mark.parametrize("feeds", [[], ["a"]])
-def test_a_write_within_which_a_node_goes_idle_must_be_split(
-    servers: Make, feeds: list[str]
-) -> None:
-    nodes = {"id": [1, 2, 3, 4], "x": [7.0] * 4, "day": [0] * 4}
-    edges = {"src": [1, 2, 4], "dst": [3, 3, 3], "day": [0, 8, 2]}
+class KeptRowError(Exception):
+    """A node has kept its row although it went idle."""
+
+
+KEEPS_THE_ROW = pytest.mark.xfail(strict=True, raises=KeptRowError, reason="a write decides once")
+
+
+@pytest.mark.parametrize("size", [1, pytest.param(2, marks=KEEPS_THE_ROW)])
+def test_a_node_goes_idle_however_records_are_cut_into_writes(servers: Make, size: int) -> None:
+    nodes = {"id": [1, 2, 3], "x": [7.0] * 3, "day": [0] * 3}
+    edges = {"src": [1, 2], "dst": [3, 3], "day": [0, 8]}
     rules: dict[str, Any] = {"time": "day", "window": 10, "drop_idle": True}
     graph = shoal.import_graph(servers(1).up().address, nodes, edges, **rules)
-    graph.set_feeds(feeds, idle_after="1h")
-
-    def write(src: list[int], time: list[int]) -> None:
-        graph.write(
-            src=src, dst=[3] * len(src), time=time, create_missing=True, bookmark=("a", "", "")
-        )
-
-    with pytest.raises(shoal.InvalidArgument, match=r"node 1 may go idle.*before the time 13"):
-        write([2, 1], [12, 13])
-    write([2, 4], [12, 13])
-    write([1], [13])
-    assert graph.features([1, 4]).x.tolist() == [[0.0], [7.0]]
+    for at in range(0, 2, size):
+        src, time = [2, 1][at : at + size], [12, 13][at : at + size]
+        graph.write(src=src, dst=[3] * size, time=time, create_missing=True)
+    if graph.features([1]).x.tolist() != [[0.0]]:
+        raise KeptRowError

@@ -6,8 +6,8 @@ answer is computed afresh from the set of records, and the order of commits only
 
 Where the documents leave room, the model chooses:
 
-- Whether a node was idle is decided once for a plain write, which is refused if deciding it for
-  each record would differ. For a writer that is no feed, it is decided by the clock.
+- Whether a node was idle is decided once for a plain write, and for each record of a sequence. For
+  a writer that is no feed, it is decided by the clock.
 - A row without a `row_time` counts as given the time from which it holds.
 - Where such a row follows its node's imported rows, each of its groups follows its own.
 - `ack.superseded` counts a row once for each of its groups, and `ack.late` counts it once.
@@ -336,35 +336,12 @@ class Model:
         return self._is_idle(self._least_activity(write), self.time_of(write.writer))
 
     def may_be_split(self, write: Write) -> bool:
-        """Whether a write reaches so far that one of its nodes could be idle before its end."""
-        times = [given_or(it, self.clock) for it in write.records]
-        *others, _ = times if write.is_sequence else sorted(self._times_in_plain(write))
+        """Whether a sequence reaches so far that one of its nodes could be idle before its end."""
+        *others, _ = times = [given_or(it, self.clock) for it in write.records]
         earliest = min(self._least_activity(write), *times)
         # A removal has no place in the order of a sequence, so it never counts as the last record.
         others += [given_or(it, self.clock) for it in write.records if isinstance(it, Removal)]
         return bool(others) and self._is_idle(earliest, max(self.time_of(write.writer), *others))
-
-    def _times_in_plain(self, write: Write) -> list[int]:
-        times = [given(it) for it in write.records]
-        of_edges = [given(it) for it in write.records if isinstance(it, Edge)]
-        dated = [it for it in of_edges if it is not None] or [it for it in times if it is not None]
-        return [max(self.clock, max(dated, default=ALWAYS) if it is None else it) for it in times]
-
-    def must_be_split(self, write: Write) -> bool:
-        """Whether a plain write would keep a node that goes idle between its records."""
-        if write.is_sequence or (self.reached and write.writer not in self.reached):
-            return False
-        reached, times = self.time_of(write.writer), self._times_in_plain(write)
-        lives = {node: self.life(node) for it in write.records for node in it.nodes}
-        active = {node: it.last_active for node, it in lives.items() if it}
-        for time, record in sorted(zip(times, write.records, strict=True), key=lambda it: it[0]):
-            before = max([reached, *(it for it in times if it < time)])
-            until = active_until(Dated(record, time, 0, 0, 0))
-            for node in record.nodes:
-                if self._is_idle(active.get(node, math.inf), before):
-                    return True
-                active[node] = max(active.get(node, until), until)
-        return False
 
     def _least_activity(self, write: Write) -> float:
         lives = [self.life(node) for it in write.records for node in named(it)]

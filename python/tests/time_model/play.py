@@ -261,7 +261,6 @@ class Play:
             self.check_refusal(write, first)
             return first
         self.demand(not self.model.must_wait(write), "a write did not wait")
-        self.demand(not self.model.must_be_split(write), "a write kept a node that goes idle")
         if not write.create_missing:
             self.demand(not self.model.missing_ends(write), "an edge to no node was written")
         for it in filter(lambda it: isinstance(it, Removal), write.records):
@@ -313,9 +312,9 @@ class Play:
             is_missing = bool(model.missing_ends(write)) or model.goes_idle_within(write)
             is_allowed = not write.create_missing and is_missing
             self.counts["unknown ends"] += 1
-        elif "split it" in self.message:
-            kind, is_allowed = "a write had to be split", model.may_be_split(write)
-            self.counts["sequences in doubt" if write.is_sequence else "plain writes in doubt"] += 1
+        elif write.is_sequence and "split it" in self.message:
+            kind, is_allowed = "a sequence had to be split", model.may_be_split(write)
+            self.counts["sequences in doubt"] += 1
         else:
             is_allowed = not model.reached and model.has_edge_before_its_node(write)
         self.demand(is_allowed, kind, self.message)
@@ -445,6 +444,8 @@ def write_all(play: Play, rng: random.Random, order: str, chores: list[Chore]) -
         play.demand(bool(ready), "the feeds wait for each other")
         writer, clock = next_writer(rng, order, ready, model), model.clock
         write = cut(rng, writer, left[writer], most)
+        if given.has_one_graph and not write.is_sequence and model.may_be_split(write):
+            write = replace(write, records=write.records[:1])
         if ADDED not in play.groups and any(ADDED in groups_of(it) for it in write.records):
             play.do(Chore.ADD_GROUP)
         while (refusal := play.do(write)) not in (None, Refusal.WAITS):

@@ -76,30 +76,10 @@ impl Run {
             self.writes += 1;
             let [src, dst, time] = &edges(history.clock() + 1, WINDOW / 10);
             let (ids, x) = (&src[..1], &(self.writes as u32).to_le_bytes());
-            // A write within which a node would go idle is sent in halves, and the row with the first.
-            let (mut start, mut end) = (0, src.len());
-            while start < src.len() {
-                let [src, dst, time] = [src, dst, time].map(|it| &it[start..end]);
-                let (ids, x) = if start == 0 { (ids, &x[..]) } else { (&[][..], &[][..]) };
-                let write =
-                    Write { src, dst, time, ids, x, create_missing: true, ..Write::default() };
-                let epoch = match client.write(&write, &CALL) {
-                    Err(Error::InvalidArgument(why))
-                        if why.contains("may go idle") && src.len() > 1 =>
-                    {
-                        let horizon = time[time.len() - 1] - WINDOW;
-                        let nodes = src.iter().chain(dst);
-                        let mut latest = nodes.filter_map(|&id| self.activity.latest(history, id));
-                        assert!(latest.any(|it| it < horizon), "{why}");
-                        end = start + src.len() / 2;
-                        continue;
-                    }
-                    ack => ack.unwrap().epoch.0,
-                };
-                let write = timed::Write { src, dst, time, ids, x, ..Default::default() };
-                self.activity.apply(history, epoch, &write).unwrap();
-                (start, end) = (end, WINDOW as usize / 10);
-            }
+            let write = Write { src, dst, time, ids, x, create_missing: true, ..Write::default() };
+            let epoch = client.write(&write, &CALL).unwrap().epoch.0;
+            let write = timed::Write { src, dst, time, ids, x, ..Default::default() };
+            self.activity.apply(history, epoch, &write).unwrap();
         }
         client
     }

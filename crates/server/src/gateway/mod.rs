@@ -21,7 +21,7 @@
 //! the same ([`stalled`]). New nodes also need room at the catalog's [`members`].
 //!
 //! In a graph with times, a write may be refused as being from the [`future`], or be [`held_up`] until a slower
-//! feed has caught up. One within which a node would go idle needs [`cuts`]. Its acknowledgement counts its [`superseded`] rows.
+//! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
 //!
 //! [`erasing`] nodes is a write of its own kind, after which their [`strings`] are erased too. [`hiding`] plans its steps, and any
 //! gateway takes over one that is left [`unfinished`].
@@ -39,7 +39,6 @@
 mod attempt;
 mod choice;
 mod commit;
-mod cuts;
 mod erasing;
 mod express;
 mod fading;

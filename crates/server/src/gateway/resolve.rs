@@ -105,7 +105,6 @@ impl Gateway {
         }
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
         write.check_none_goes_idle(schema, clock, answers.iter().map(active))?;
-        self.check_cut(job, write, &answers).await?;
         // The catalog takes a listed node to be active either as before or at the clock. A backfill may make it
         // anything between, so it lists none, and `active_since` speaks for them all.
         let listable = if write.is_backfill { &[] } else { ids };

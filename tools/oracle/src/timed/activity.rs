@@ -35,12 +35,6 @@ impl Activity {
         self.is_active(history, history.number(id))
     }
 
-    /// The latest time of a node's edges and rows, unless it is idle or has never been.
-    pub fn latest(&self, history: &History, id: i64) -> Option<i64> {
-        let node = history.number(id).filter(|&it| self.is_active(history, Some(it)));
-        node.map(|it| self.latest[it as usize])
-    }
-
     fn is_active(&self, history: &History, node: Option<u32>) -> bool {
         let horizon = history.eras.horizon(0, u64::MAX, history.clock());
         node.is_some_and(|node| self.latest[node as usize] >= horizon)

@@ -268,10 +268,10 @@ impl<G: Subject> Run<G> {
                 if is_waiting(&error) {
                     return graph.base().is_in_doubt(&write);
                 }
-                graph.after(&write).is_err() || (is_to_split && graph.may_split(&write))
+                graph.after(&write).is_err() || (is_to_split && graph.base().may_split(&write))
             });
             self.idleness.waited += usize::from(is_waiting(&error));
-            self.idleness.split += usize::from(is_to_split && write.sequence.is_some());
+            self.idleness.split += usize::from(is_to_split);
             assert!(had_a_reason, "{} is valid, but was refused: {error}", write.key);
             self.world.give_up(&write);
         }

@@ -297,18 +297,10 @@ impl Graph {
         Ok(())
     }
 
-    /// Whether a write reaches so far that a node of it may go idle, for all that a gateway can know.
+    /// Whether a sequence reaches so far that a node of it may go idle, for all that a gateway can know.
     /// A node that is missing may be created by another write, as early as the clock.
     pub fn may_split(&self, write: &WriteRequest) -> bool {
-        let mut records = self.records(write);
-        if write.sequence.is_none() {
-            let ends = write.src.iter().zip(&write.dst).map(|(&src, &dst)| [src, dst]);
-            let last = write.time.iter().copied().fold(self.latest, Time::max);
-            let row_times = write.row_time.iter().copied().chain(std::iter::repeat(last));
-            records.extend(write.time.iter().copied().zip(ends));
-            records.extend(row_times.zip(write.ids.iter().map(|&id| [id; 2])));
-            records.sort_unstable();
-        }
+        let records = self.records(write);
         let [(first, _), ..] = records[..] else { return false };
         let [.., (before_last, _), _] = records[..] else { return false };
         let active = |id| self.nodes.get(&id).map_or(self.clock, |node| node.active);

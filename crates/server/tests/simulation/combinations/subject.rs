@@ -11,8 +11,6 @@ pub trait Subject: Clone {
     /// The graph's schema, clock, feeds and count of superseded rows.
     fn base(&self) -> &Graph;
     fn after(&self, write: &WriteRequest) -> Result<Self, &'static str>;
-    /// Whether a write reaches so far that one of its nodes may go idle within it.
-    fn may_split(&self, write: &WriteRequest) -> bool;
     fn move_clock(&mut self, to: Time);
     fn write_partition(&self, partition: PartitionId, writer: &mut SegmentWriter);
     /// Asserts that one view of each partition, in order, together hold exactly this graph.
@@ -26,10 +24,6 @@ impl Subject for Graph {
 
     fn after(&self, write: &WriteRequest) -> Result<Self, &'static str> {
         self.after(write)
-    }
-
-    fn may_split(&self, write: &WriteRequest) -> bool {
-        self.may_split(write)
     }
 
     fn move_clock(&mut self, to: Time) {

@@ -117,10 +117,6 @@ impl Subject for Typed {
         self.after(write)
     }
 
-    fn may_split(&self, write: &WriteRequest) -> bool {
-        self.may_split(write)
-    }
-
     fn move_clock(&mut self, to: Time) {
         self.move_clock(to);
     }

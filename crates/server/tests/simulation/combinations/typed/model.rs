@@ -47,23 +47,6 @@ impl Node {
 }
 
 impl Typed {
-    /// Whether one of a write's nodes would be idle by the time of its last record but one.
-    pub fn may_split(&self, write: &WriteRequest) -> bool {
-        let (schema, clock) = (&self.base.schema, self.base.clock);
-        let of_rows = write.nodes.iter().flat_map(|it| &it.row_time);
-        let times = write.edges.iter().flat_map(|it| &it.time).chain(of_rows);
-        let times = std::collections::BTreeSet::from_iter(times.map(|&it| it.max(clock)));
-        let rows = write.nodes.iter().flat_map(|nodes| {
-            let table = schema.type_named(&nodes.r#type).unwrap().table;
-            nodes.ids.iter().map(move |&id| (table, id))
-        });
-        let nodes = write.edges.iter().flat_map(|it| self.ends(it)).map(|it| it.0).chain(rows);
-        let active = nodes.filter_map(|it| Some(self.nodes.get(&it)?.active));
-        let earliest = active.chain(times.first().copied()).min();
-        let before_last = times.iter().nth_back(1).map(|&it| schema.next_horizon(it));
-        schema.drops_idle() && earliest.zip(before_last).is_some_and(|(it, horizon)| it < horizon)
-    }
-
     /// The graph after a write, or why the write must be refused.
     pub fn after(&self, write: &WriteRequest) -> Result<Self, &'static str> {
         let (schema, clock, mut next) = (&self.base.schema, self.base.clock, self.clone());
