@@ -110,8 +110,8 @@ impl Case {
         }
         std::fs::write(dir.join("nodes.csv"), nodes).unwrap();
         std::fs::write(dir.join("edges.csv"), edges).unwrap();
-        let length =
-            |flag, ticks: Option<i64>| ticks.map(|it| format!("--{flag} {}", it * self.tick()));
+        let unit = if self.has_timestamps { "s" } else { "" };
+        let length = |flag, ticks: Option<i64>| ticks.map(|it| format!("--{flag} {it}{unit}"));
         let flag = |is_set: bool, flag: &str| is_set.then(|| flag.to_owned());
         let options = [
             Some(format!(
