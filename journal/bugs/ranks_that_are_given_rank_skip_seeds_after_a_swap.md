@@ -1,6 +1,6 @@
 # Ranks that were given `rank=` skipped seeds after a swap
 
-**Status:** fixed
+**Status:** fixed for a swap before a rank's first loop
 
 **Found by.** An independent review.
 
@@ -8,8 +8,10 @@
 
 **Cause.** Such ranks compare nothing, and a loader went on with a graph that had been swapped out.
 
-**Fix.** The late rank cannot tell, but the early one can: the name that it was given is now another graph's. It asks at the start of each loop, and when its batches grow stale, as a swapped-out graph's do. It then raises `OtherHistory`, unless it was connected with `history=`.
+**Fix.** The late rank cannot tell, but the early one can: the name that it was given is now another graph's. It asks as its first loop begins, and after a state is loaded. It then raises `OtherHistory`, unless it was connected with `history=`. [Asking in every loop](renewal_stops_a_running_job_whose_ranks_are_given_rank.md) stopped running jobs, and was undone.
+
+**What remains.** A swap goes unnoticed if one rank has begun its first loop before another connects, as when a single rank is restarted. No rank knows when the others connected. `history=` rules it out.
 
 **Test.** `regressions/test_loaders_and_erasures.py`: `test_ranks_that_are_given_rank_raise_after_a_swap_unless_they_name_a_history`.
 
-**Cost.** One request at the start of each loop of such a loader. If the catalog has no majority, that takes a quarter of the timeout, up to five seconds, and comes again ten seconds later. The loader then goes on unchecked. A job that began long before the swap raises too, since no rank knows when the others connected. On a snapshot, a swap is noticed only at the next loop.
+**Cost.** One request for each such loader. If the catalog has no majority, that takes a quarter of the timeout, up to five seconds, and the loader goes on unchecked.

@@ -277,8 +277,7 @@ class Loop(Steps[Loaded]):
         """
         if not self.has_begun:
             plan = self._plan
-            if plan.swap_guard:
-                plan.swap_guard.check()
+            plan.start()
             has_moved = (self.planned.start, self.planned.seed) != (plan.course.next, plan.seed)
             if has_moved or plan.has_sampler_with_epochs:
                 self._ahead = None
@@ -383,8 +382,6 @@ class Loop(Steps[Loaded]):
             return self._fetch()
         if self._fetcher.has_gained_groups(ahead.groups, batch.epoch):
             return self._fetch()
-        if self._plan.swap_guard:
-            self._plan.swap_guard.note_lag(batch.lag)
         self._reported_lag = batch.lag
         # The wait for the first batch is ignored, since fetching more batches ahead would not
         # shorten it.

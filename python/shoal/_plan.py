@@ -21,7 +21,7 @@ from ._course import Course, Place, Progress
 from ._inputs import Nodes, digest
 from ._listing import Extent, last_erasure
 from ._outlook import Outlook
-from ._swaps import SwapGuard
+from ._swaps import refuse_a_swapped_graph
 from .errors import InvalidArgument
 from .graph import Graph, Snapshot, live_graph
 
@@ -130,7 +130,7 @@ class Plan:
         if self.is_shared:
             self._refuse_a_deal_that_may_change()
         # Only ranks that are given `rank=` are known by now. Others compare their graphs.
-        self.swap_guard = SwapGuard(inputs.graph, inputs._timeout) if job.world_size > 1 else None
+        self.compares_nothing, self._has_started = job.world_size > 1, False
         # If a pass is resumed part of the way through, the state that it is resumed from. The pass
         # must go on with the same shares, even if the ranks are now on other hosts.
         self._resumed: Mapping[str, Any] = {}
@@ -169,6 +169,12 @@ class Plan:
         self._managed_epoch = number if saved is None else saved
         if self.has_sampler_with_epochs and self._managed_epoch != number:
             self.sampler.set_epoch(self._managed_epoch)
+
+    def start(self) -> None:
+        """Called as each loop begins. A job that is running stays with its graph through a swap."""
+        if self.compares_nothing and not self._has_started:
+            refuse_a_swapped_graph(self.inputs.graph, self.inputs._timeout)
+        self._has_started = True
 
     def next_pass(self) -> "Pass":
         """The pass of the next loop, which has not begun until it is given to `Course.begin`."""
@@ -241,7 +247,7 @@ class Plan:
                 )
         self._restore_cursors(state.get("time_cursors"))
         self.seed, self._resumed = state["seed"], dict(state) if place.step else {}
-        self._listings = listings
+        self._listings, self._has_started = listings, False
         self.course.resume(place, state.get("is_sure", True))
 
     def _find_again(self, extents: list[Extent]) -> list[Ids]:

@@ -101,8 +101,7 @@ class BaseLoader:
         self._is_on_its_own = "rank" in options and not (
             self._is_balanced and loader.world_size > 1
         )
-        if not self._is_on_its_own:
-            plan.swap_guard = None
+        plan.compares_nothing &= self._is_on_its_own
         self._publish()
 
     def __setstate__(self, state: dict[str, Any]) -> None:

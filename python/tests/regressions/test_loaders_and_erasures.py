@@ -183,12 +183,16 @@ def test_ranks_that_are_given_rank_raise_after_a_swap_unless_they_name_a_history
         options = {"batch_size": 10, "locality": True, "rank": 0, "world_size": 2}
         readers = (early, early.snapshot("run"), sure)
         *loaders, staying = (NeighborLoader(it, [2], IDS, **options) for it in readers)
-        before = seeds_of(loaders[0])
+        running = [NeighborLoader(it, [2], IDS, **options) for it in readers[:2]]
+        before, _ = map(seeds_of, running)
         graphs.command("swap", *graphs.names, "--force")
         for loader in loaders:
             with pytest.raises(shoal.OtherHistory, match="history="):
                 next(iter(loader))
-        assert seeds_of(staying) == before
+        assert [seeds_of(it) for it in (staying, *running)] == [before] * 3
+        running[0].load_state_dict(running[0].state_dict())
+        with pytest.raises(shoal.OtherHistory, match="history="):
+            next(iter(running[0]))
         assert len(seeds_of(NeighborLoader(early, [2], IDS, batch_size=10))) == 12
 
 
