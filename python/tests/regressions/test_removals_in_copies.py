@@ -71,6 +71,8 @@ def test_a_bookmark_from_before_the_upgrade_resumes_and_proves_no_known_at(
     monkeypatch.setenv("SHOAL_POSE_AS_LEVEL", "2")
     cluster = servers(1).up()
     monkeypatch.delenv("SHOAL_POSE_AS_LEVEL")
+    if json.loads(cluster.must("status", "--json"))["format_level"] > 2:
+        pytest.skip("only a debug build can pose")
     three_payments(cluster)
     copy(cluster)
     records = [chargeback(2, 5) | {"ts": 1}, chargeback(3, 50), chargeback(2, 60)]
