@@ -34,7 +34,12 @@ pub fn run_for_backup(
     Args { folder, memory_bytes, disk_bytes, keys, inputs }: Args,
 ) -> anyhow::Result<()> {
     let room = shoal_backup::Room { memory: memory_bytes, disk: disk_bytes };
-    shoal_backup::work(&folder, room, &inputs, shoal_server::become_backup_worker(keys.as_deref())?)
+    shoal_backup::work(
+        &folder,
+        room,
+        &inputs,
+        shoal_server::become_backup_worker(keys.as_deref(), memory_bytes)?,
+    )
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -42,7 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn work(Args { folder, memory_bytes, disk_bytes, keys, inputs }: Args) -> anyhow::Result<()> {
-    let dialer = shoal_server::become_import_worker(keys.as_deref())?;
+    let dialer = shoal_server::become_import_worker(keys.as_deref(), memory_bytes)?;
     let session = Session::start(Loan { folder, memory_bytes, disk_bytes, inputs })?;
     // The importer may have had its cluster from the environment. A worker is told of each server as it needs it.
     let words = [OsString::from("--cluster=unused:1")].into_iter().chain(session.words().to_vec());

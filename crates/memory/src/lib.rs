@@ -6,7 +6,7 @@
 //! - A [`Matrix`] copies rows in and out of either, while other processes may be doing the same.
 //! - [`fetch_ahead`] keeps a loop over a long array from waiting for memory, and [`prefetch_all`]
 //!   does the same for scattered accesses.
-//! - [`Memory`] says how much memory this process may use, within its control groups.
+//! - [`Memory`] says how much memory this process may use, within its control groups, and [`tally`] counts what it takes.
 //!
 //! This works on Linux only. The system frees the memory when its last user exits, even by a crash.
 #![allow(unsafe_code)]
@@ -20,6 +20,7 @@ mod matrix;
 mod prefetcher;
 mod segment;
 mod subset;
+pub mod tally;
 
 pub use ahead::{LaterRow, fetch_ahead, fetch_all, fetched_ahead};
 pub use array::{Array, Destination, Region, handle_forks};

@@ -4,14 +4,63 @@
 //! memory for good, in a heap for each thread. jemalloc gives back what has been unused for ten seconds.
 #![allow(unsafe_code)]
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::CString;
 use std::ptr::null_mut;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use shoal_memory::tally;
+use tikv_jemallocator::Jemalloc;
 
 /// The allocator that a program which runs a server should make its global one.
-pub use tikv_jemallocator::Jemalloc as Allocator;
+pub struct Allocator;
+
+/// Makes an allocation of so many further `bytes`, unless the process has [limited](tally::limit) itself to less.
+#[inline(always)]
+fn counted(bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+    if !tally::take(bytes) {
+        return null_mut();
+    }
+    let start = allocate();
+    if start.is_null() {
+        tally::give_back(bytes);
+    }
+    start
+}
+
+// SAFETY: jemalloc does the work, and each caller's promise is passed on to it. Counting allocates nothing.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: see above.
+        counted(layout.size(), || unsafe { Jemalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: see above.
+        counted(layout.size(), || unsafe { Jemalloc.alloc_zeroed(layout) })
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, start: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        let more = size.saturating_sub(layout.size());
+        // SAFETY: see above.
+        let moved = counted(more, || unsafe { Jemalloc.realloc(start, layout, size) });
+        if !moved.is_null() {
+            tally::give_back(layout.size().saturating_sub(size));
+        }
+        moved
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
+        tally::give_back(layout.size());
+        // SAFETY: see above.
+        unsafe { Jemalloc.dealloc(start, layout) }
+    }
+}
 
 const SOON_MS: isize = 200;
 const LEAST_AT_ONCE: Duration = Duration::from_secs(1);

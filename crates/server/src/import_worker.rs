@@ -32,6 +32,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
 use crate::allocator::resident_bytes_of;
+use crate::budget::{PROCESS_BYTES, rivals};
 use crate::disk_space::Space;
 use crate::keys::Keys;
 use crate::{Config, StartError};
@@ -40,7 +41,7 @@ use crate::{Config, StartError};
 const FOLDER: &str = "import-scratch";
 /// How long a worker's files are kept after it has ended.
 const LINGER: Duration = Duration::from_secs(600);
-/// The time between two looks at the free disk and memory.
+/// The longest time between two looks at the free disk and memory.
 const WATCH: Duration = Duration::from_millis(250);
 /// Frames are sent together until they have this many bytes.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -202,18 +203,25 @@ pub(crate) fn spawn(
 
 /// Makes this process a worker, which gives way to all others. Returns how it reaches the servers, given the keys of
 /// its own.
-pub fn become_import_worker(keys: Option<&Path>) -> Result<Dialer, StartError> {
-    become_worker(keys, crate::priority::UPKEEP)
+pub fn become_import_worker(keys: Option<&Path>, lent_bytes: u64) -> Result<Dialer, StartError> {
+    become_worker(keys, lent_bytes, crate::priority::UPKEEP)
 }
 
 /// The same for a backup. Its log has a deadline, so it is level with the server's reads, which would starve it.
-pub fn become_backup_worker(keys: Option<&Path>) -> Result<Dialer, StartError> {
-    become_worker(keys, crate::priority::READS)
+pub fn become_backup_worker(keys: Option<&Path>, lent_bytes: u64) -> Result<Dialer, StartError> {
+    become_worker(keys, lent_bytes, crate::priority::READS)
 }
 
-fn become_worker(keys: Option<&Path>, niceness: i32) -> Result<Dialer, StartError> {
+fn become_worker(
+    keys: Option<&Path>,
+    lent_bytes: u64,
+    niceness: i32,
+) -> Result<Dialer, StartError> {
     crate::priority::lower(niceness);
     crate::allocator::start_background_threads();
+    // A container may be killed as a whole, so the worker must fail before the kernel sees to it. It was lent half
+    // of what is spare, and what it allocates counts in full even if it never uses all of that.
+    shoal_memory::tally::limit(lent_bytes.saturating_mul(2).saturating_add(PROCESS_BYTES));
     // If the kernel must kill for memory, it takes this process first.
     std::fs::write("/proc/self/oom_score_adj", "1000").ok();
     Ok(keys.map(Keys::load).transpose()?.unwrap_or_default().dialer())
@@ -266,6 +274,7 @@ pub(crate) async fn shortage(
     worker: Option<(u32, u64)>,
 ) -> &'static str {
     loop {
+        let mut pause = WATCH;
         if Space::of(folder)
             .is_ok_and(|disk| disk.free < (reserve() / 2 * 3).max(disk.capacity / 50))
         {
@@ -273,6 +282,7 @@ pub(crate) async fn shortage(
         }
         if let Some((process, lent_bytes)) = worker {
             let memory = Memory::now();
+            pause = memory.available_bytes.map_or(WATCH, rivals::pause_for).min(WATCH);
             if memory.available_bytes.is_some_and(|it| it < memory.row_reserve_bytes() / 2) {
                 return "its memory is nearly full";
             }
@@ -280,6 +290,6 @@ pub(crate) async fn shortage(
                 return "it took more memory than the server can spare";
             }
         }
-        sleep(WATCH).await;
+        sleep(pause).await;
     }
 }

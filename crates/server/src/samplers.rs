@@ -151,7 +151,8 @@ impl Samplers {
         let (answer, answered) = oneshot::channel();
         workers.runtime.spawn_blocking(move || {
             let timeout = Some(deadline.saturating_duration_since(Instant::now()));
-            let outcome = work(&Call { timeout, interrupted: Some(&|| answer.is_closed()) });
+            let call = Call { timeout, interrupted: Some(&|| answer.is_closed()) };
+            let outcome = crate::budget::audit::run("a read through gRPC", || work(&call));
             drop(thread);
             answer.send(outcome).ok();
         });

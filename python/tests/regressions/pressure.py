@@ -21,6 +21,7 @@ import shoal
 from cluster import eventually
 from hazards import limit_memory, loop_disks
 from test_budget import MIB, edges, is_acknowledged, new_pairs, rows, settle
+from uneven import HUB, HUB_EDGES, Clients, Payments
 
 pytestmark = pytest.mark.isolated
 
@@ -35,6 +36,19 @@ PHASE_SECONDS = 12
 NODES = 30_000
 # Each write has this many ids to itself, for the nodes that it creates.
 IDS_A_WRITE = 10_000_000
+
+
+@pytest.fixture(autouse=True)
+def _audited(monkeypatch):
+    """A server stops as soon as some work takes more memory than was reserved for it."""
+    monkeypatch.setenv("SHOAL_AUDIT_MEMORY", "log")  # TEMP
+
+
+def watch(cluster, seconds=0, dead=()):
+    """Waits, and then checks that only the servers that the test has killed are dead."""
+    time.sleep(seconds)
+    ended = {n: it.returncode for n, it in cluster.processes.items() if it.poll()}
+    assert set(ended) == set(dead), f"the servers' exit codes are {ended}"
 
 
 class Cramped:
@@ -55,10 +69,7 @@ class Cramped:
             (self.cluster.data(server) / "other").unlink()
 
     def watch(self, seconds=0, dead=()):
-        """Waits, and then checks that only the servers that the test has killed are dead."""
-        time.sleep(seconds)
-        ended = {n: it.returncode for n, it in self.cluster.processes.items() if it.poll()}
-        assert set(ended) == set(dead), f"the servers' exit codes are {ended}"
+        watch(self.cluster, seconds, dead)
 
 
 class Workload:
@@ -196,6 +207,45 @@ def test_random_requests_kill_no_server(servers, mebibytes, seed):
     eventually(lambda: is_acknowledged(graph, **write, key="resumed"))
     workload.check_witnesses()
     cramped.watch()
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LagWarning", "ignore::shoal.LateWarning")
+@pytest.mark.parametrize("seed", SEEDS)
+def test_uneven_payments_kill_no_server_and_get_right_answers(servers, seed):
+    rng, cluster = np.random.default_rng(seed), servers(3, "--retention", "10s")
+    mebibytes, killed = int(rng.choice([800, 1000])), int(rng.choice(cluster.all))
+    groups, payments = limit_memory(cluster, mebibytes), Payments(seed, mebibytes - 300)
+    print(f"{mebibytes} MiB, {vars(payments)}")
+    payments.load(cluster.up().address)
+    clients = Clients(cluster, payments, seed)
+    with ThreadPoolExecutor(len(clients.all())) as pool:
+        running = [pool.submit(it) for it in clients.all()]
+        try:
+            watch(cluster, PHASE_SECONDS)
+            # The feed goes idle meanwhile, and the clock jumps over all that the other has ahead.
+            clients.is_halted.set()
+            watch(cluster, 2 * PHASE_SECONDS)
+            clients.is_halted.clear()
+            cluster.kill(killed)
+            watch(cluster, PHASE_SECONDS, dead=[killed])
+            cluster.start(killed)
+            watch(cluster, PHASE_SECONDS)
+        finally:
+            clients.stop.set()
+    for client in running:
+        client.result()
+    print(dict(clients.counts), clients.refusals)
+    assert all(clients.counts[it] for it in ["edges", "batches", "scored", "erased"])
+
+    for group in groups:
+        (group / "memory.limit_in_bytes").write_text(str(3 * mebibytes * MIB))
+    eventually(lambda: watch(cluster) or cluster.is_healthy())
+    graph = cluster.connect()
+    eventually(lambda: clients.finish(graph))
+    assert graph.degree([HUB]).tolist() == [HUB_EDGES - clients.removed]
+    graph.set_feeds([])
+    edges = payments.edges + clients.counts["edges"] - clients.removed
+    eventually(lambda: watch(cluster) or graph.num_edges == edges)
 
 
 @pytest.mark.parametrize(

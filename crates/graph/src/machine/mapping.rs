@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::atomic::AtomicU64;
 
 use memmap2::{MmapMut, MmapRaw};
+use shoal_memory::tally::Mapped;
 
 use super::HUGE_PAGE_BYTES;
 
@@ -15,6 +16,7 @@ const SPARE_SHARE: u64 = 8192;
 pub(crate) struct Mapping {
     memory: MmapMut,
     len: usize,
+    _counted: Mapped,
 }
 
 impl Mapping {
@@ -27,16 +29,17 @@ impl Mapping {
 
     /// Maps `len` bytes, with as many huge pages as fit in the first `filled`. The rest takes memory only as it is used.
     pub fn with_huge_pages(len: usize, filled: usize) -> io::Result<Self> {
+        let _counted = Mapped::new(len.min(filled)).ok_or(io::ErrorKind::OutOfMemory)?;
         let huge_bytes = filled / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         if huge_bytes == 0 {
-            return Ok(Self { memory: MmapMut::map_anon(len)?, len });
+            return Ok(Self { memory: MmapMut::map_anon(len)?, len, _counted });
         }
         // Linux aligns a mapping to huge pages only if its length is a multiple of them.
         let memory = MmapMut::map_anon(len.next_multiple_of(HUGE_PAGE_BYTES))?;
         // This is only advice. If it fails, small pages still work but are slower.
         #[cfg(target_os = "linux")]
         let _ = memory.advise_range(memmap2::Advice::HugePage, 0, huge_bytes);
-        Ok(Self { memory, len })
+        Ok(Self { memory, len, _counted })
     }
 
     /// Keeps only the first `len` bytes.

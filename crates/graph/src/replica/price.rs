@@ -152,8 +152,8 @@ impl Manifest {
             + log
     }
 
-    /// A restart reads the whole log, and decodes one large record at a time.
-    pub(super) fn replaying_bytes(&self) -> u64 {
+    /// The further memory that opening these files takes for a moment. It reads the whole log, and decodes one large record at a time.
+    pub fn replaying_bytes(&self) -> u64 {
         let largest = self.files_of(Kind::Log).map(|file| file.bytes).max().unwrap_or(0);
         self.bytes_of(&[Kind::Log]) + 2 * largest
     }

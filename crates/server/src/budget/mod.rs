@@ -4,11 +4,13 @@
 //! a second, so when the neighbor lists grow, or another program does, rows give way and are read from
 //! disk. So are the tables of quiet nodes then. Those and the neighbor lists must fit in memory, for a start. The memory that they can still
 //! grow into is reported to [`Headroom`], which refuses writes before it runs out. Rows also give way
-//! to what it has promised, and at once to a program that grows fast ([`rivals`]).
+//! to what it has promised, and at once to whatever else grows fast ([`rivals`]).
 //!
 //! [`headroom`] refuses what would fill the disk or the memory. A message is charged to it by [`intake`].
 //! Large writes for which there is no room together take [`turns`]. The [`brake`] slows writes that outrun compaction.
+//! In tests, the [`audit`] holds each piece of work to what was reserved for it.
 
+pub(crate) mod audit;
 mod backlog;
 mod brake;
 mod decoding;
@@ -106,6 +108,8 @@ pub struct Budget {
     unsaved_bytes: AtomicU64,
     /// See [`Budget::loadable_bytes`].
     loadable_bytes: AtomicU64,
+    /// See [`Budget::room_for_reads`].
+    room_for_reads: AtomicU64,
     are_nodes_in_the_way: AtomicBool,
     pub(crate) headroom: Arc<Headroom>,
     /// The estimated memory of the logs of all graphs.
@@ -135,6 +139,7 @@ impl Default for Budget {
             on_duty: Mutex::default(),
             unsaved_bytes,
             loadable_bytes: u64::MAX.into(),
+            room_for_reads: u64::MAX.into(),
             are_nodes_in_the_way: false.into(),
             headroom,
             log_bytes,
@@ -193,6 +198,12 @@ impl Budget {
     /// another that has yet to give it up, so a share alone does not show that the memory is free.
     pub(crate) fn loadable_bytes(&self) -> u64 {
         self.loadable_bytes.load(Relaxed)
+    }
+
+    /// The most that the reads in progress may take together. Their usual share counts on the reserve, so this limits
+    /// them only once half of that has gone.
+    pub(crate) fn room_for_reads(&self) -> u64 {
+        self.room_for_reads.load(Relaxed)
     }
 
     /// Whether the data that is being read hardly fits, and the tables of nodes take enough to make a difference.
@@ -280,7 +291,12 @@ impl Budget {
             };
             match disk.run(ask).await {
                 Err(Shortage::Busy | Shortage::Rows) if Instant::now() + ASK_AGAIN < until => {}
-                answer => return answer,
+                answer => {
+                    // The promise was made on another thread, perhaps since this one's job began.
+                    let is_step = answer.is_ok() && purpose != Purpose::Stored;
+                    audit::grant(if is_step { need.memory } else { 0 });
+                    return answer;
+                }
             }
             sleep(ASK_AGAIN).await;
         }
@@ -374,6 +390,7 @@ impl Budget {
     /// Grants a merge its room and evicts the rows that are in its way, or says why not. Blocks.
     pub(crate) fn grant_merge(&self, disk: &dyn Disk, room: &Arc<MergeRoom>) -> Result<(), String> {
         let bytes = room.pending();
+        audit::grant(bytes);
         if bytes <= merging::SMALL_BYTES {
             return Ok(());
         }
@@ -423,6 +440,12 @@ impl Budget {
         replicas
     }
 
+    /// As [`Budget::divide`], for a server without replicas that has this `memory`.
+    #[cfg(test)]
+    pub(crate) fn pretend(&self, memory: Memory) {
+        self.headroom.measure_memory(|| self.divide_among(&[], || memory));
+    }
+
     /// Returns the gauge of memory, and how much can be had without evicting a row.
     fn divide_among(
         &self,
@@ -435,6 +458,8 @@ impl Budget {
         let loadable =
             available_bytes.saturating_sub(reserve - reserve / LOADING_SHARE + merging.pending);
         self.loadable_bytes.store(loadable, Relaxed);
+        let for_reads = if memory.is_nearly_gone() { available_bytes / 2 } else { u64::MAX };
+        self.room_for_reads.store(for_reads, Relaxed);
         let unsaved = reserve / 4 / replicas.len().max(1) as u64;
         self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);
 
@@ -454,9 +479,9 @@ impl Budget {
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         // The copies are made for a moment now and then, as much else is that the reserve is for.
         let kept = reserve.max(reserve / 2 + copies);
-        // A checkpoint copies what is unsaved. The reserve covers only the usual amount, which one epoch may far exceed.
+        // A checkpoint copies what is unsaved twice. The reserve covers only the usual amount, which one epoch may far exceed.
         let unsaved: u64 = replicas.iter().map(|it| it.unsaved_bytes()).sum();
-        let kept = kept + unsaved.saturating_sub(reserve / 2);
+        let kept = kept + (2 * unsaved).saturating_sub(reserve / 2);
         let budget = spare.saturating_sub(kept + promised + merging.pending);
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
@@ -482,7 +507,12 @@ impl Budget {
         let is_in_the_way = of_nodes > LEAST_EVICTION_BYTES.max(budget / NODE_SHARE)
             && needed >= budget - budget / 4;
         self.are_nodes_in_the_way.store(is_in_the_way, Relaxed);
-        let (shares, overdraft) = (division::divide(budget, &wishes), reserve / LOADING_SHARE);
+        let overdraft = if memory.is_nearly_gone() { 0 } else { reserve / LOADING_SHARE };
+        if replicas.iter().any(|it| it.has_old_rows_on_disk()) {
+            // Eviction may copy a slice to a smaller one.
+            audit::grant(3 * overdraft);
+        }
+        let shares = division::divide(budget, &wishes);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));
             replica.limit_waking(loadable / 3 / replicas.len() as u64);

@@ -7,6 +7,7 @@
 pub mod live;
 mod share;
 
+use std::any::type_name_of_val;
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -146,7 +147,9 @@ impl dyn Disk {
         &self,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        self.paced(None, |_| job()).await
+        let (job, result) = with_result(type_name_of_val(&job), |_| job());
+        self.execute(None, job).await;
+        result.await
     }
 
     /// Runs a job that handles about this many `bytes`. Unless they are few, it has a lower priority
@@ -156,7 +159,7 @@ impl dyn Disk {
         bytes: u64,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (job, result) = with_result(move |pace| {
+        let (job, result) = with_result(type_name_of_val(&job), move |pace| {
             pace(bytes);
             job()
         });
@@ -170,7 +173,7 @@ impl dyn Disk {
         bytes_per_s: u64,
         job: impl FnOnce(&mut dyn FnMut(u64)) -> T + Send + 'static,
     ) -> T {
-        let (job, result) = with_result(job);
+        let (job, result) = with_result(type_name_of_val(&job), job);
         self.execute_compaction(bytes_per_s, job).await;
         result.await
     }
@@ -181,13 +184,14 @@ impl dyn Disk {
         bytes_per_s: Option<u64>,
         job: impl FnOnce(&mut dyn FnMut(u64)) -> T + Send + 'static,
     ) -> T {
-        let (job, result) = with_result(job);
+        let (job, result) = with_result(type_name_of_val(&job), job);
         self.execute(bytes_per_s, job).await;
         result.await
     }
 }
 
 fn with_result<T: Send + 'static>(
+    name: &'static str,
     job: impl FnOnce(&mut dyn FnMut(u64)) -> T + Send + 'static,
 ) -> (Job, impl Future<Output = T>) {
     let (done, result) = oneshot::channel();
@@ -198,7 +202,7 @@ fn with_result<T: Send + 'static>(
             Err(_) => std::future::pending().await,
         }
     };
-    (Box::new(move |pace| drop(done.send(job(pace)))), result)
+    (Box::new(move |pace| drop(done.send(crate::budget::audit::run(name, || job(pace))))), result)
 }
 
 /// The time of day by this machine's clock, since 1970. It serves only to refuse timestamps from the future.

@@ -26,6 +26,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::gauge::Gauge;
 use super::sections::Section;
 use crate::budget::Budget;
+use crate::budget::audit::Cover;
 use crate::budget::headroom::{Promise, Shortage};
 use crate::ports::Disk;
 use crate::ports::live::Threads;
@@ -50,6 +51,8 @@ const LIMIT_CHECK_EVERY: Duration = Duration::from_millis(500);
 /// All calls together may hold the server's memory divided by this, but no more than `MAX_CALLS_BYTES`.
 const CALLS_SHARE: u64 = 16;
 const MAX_CALLS_BYTES: u64 = 1 << 30;
+/// However little memory is free, this many small calls may be in progress.
+const LEAST_CALLS: u64 = 4;
 /// One request may need at most the server's memory divided by this. So may all large samples together.
 const LARGE_SHARE: u64 = 4;
 const MAX_LARGE_BYTES: u64 = 4 << 30;
@@ -78,6 +81,7 @@ pub struct Admission {
 pub struct Reservation<'a> {
     _quota: SemaphorePermit<'a>,
     promise: Option<Promise>,
+    _cover: Cover,
 }
 
 impl Reservation<'_> {
@@ -127,12 +131,12 @@ impl Quota {
         let turn = self.free_kibibytes.acquire_many((bytes >> 10) as u32);
         let reserved = tokio::time::timeout_at(until.into(), turn).await;
         let _quota = reserved.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)?;
-        Ok(Reservation { _quota, promise: None })
+        Ok(Reservation { _quota, promise: None, _cover: Cover::new(bytes as u64) })
     }
 
     fn try_reserve(&self, bytes: usize) -> Option<Reservation<'_>> {
         let _quota = self.free_kibibytes.try_acquire_many((bytes >> 10) as u32).ok()?;
-        Some(Reservation { _quota, promise: None })
+        Some(Reservation { _quota, promise: None, _cover: Cover::new(bytes as u64) })
     }
 
     fn free_bytes(&self) -> usize {
@@ -210,7 +214,10 @@ impl Admission {
             return Err(Refusal::NoRoom);
         }
         let shared = bytes.min(self.calls.bytes());
-        let turn = self.calls.reserve(shared, until).await?;
+        // While there is less room than the share, each call counts for more. A few always go on.
+        let (share, room) = (self.calls.bytes() as u64, self.budget.room_for_reads().max(1));
+        let charged = (shared as u64 * share / room).min(share / LEAST_CALLS) as usize;
+        let turn = self.calls.reserve(shared.max(charged), until).await?;
         match bytes - shared {
             0 => Ok(turn),
             excess => self.with_promise(turn, excess, until).await,
@@ -351,6 +358,17 @@ mod tests {
         drop(first);
         assert!(patient.await.is_ok());
         assert_eq!(admission.call(101 << 20, in_an_hour()).await.err(), Some(Refusal::NoRoom));
+    }
+
+    #[tokio::test]
+    async fn calls_wait_sooner_while_the_memory_is_nearly_gone() {
+        let budget = Arc::<Budget>::default();
+        let admission = Admission::new(budget.clone(), MEMORY);
+        for (available, calls) in [(100 << 20, 25), (20 << 20, 10), (0, 4), (100 << 20, 25)] {
+            budget.pretend(Memory { total_bytes: MEMORY, available_bytes: Some(available) });
+            let call = || admission.call(1 << 20, in_an_hour()).now_or_never();
+            assert_eq!(Vec::from_iter(std::iter::from_fn(call)).len(), calls);
+        }
     }
 
     #[tokio::test]

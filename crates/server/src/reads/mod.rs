@@ -158,7 +158,12 @@ impl Reads {
         let pool = self.pool(priority).or_else(|_| self.pool(Priority::Normal))?;
         pool.spawn(socket, |watch| async move {
             let mut stream = Stream::new(watch, transport, grant.clone());
-            match connection::run(&reads.shared, &mut stream, priority, new).await {
+            match crate::budget::audit::task(
+                "a read",
+                connection::run(&reads.shared, &mut stream, priority, new),
+            )
+            .await
+            {
                 Ok(None) => {}
                 Ok(Some(own)) => {
                     // A new pool's threads must not inherit this one's nice value.

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Replicas;
 use super::slot::Slot;
+use crate::budget::audit::Cover;
 
 const TICK: Duration = Duration::from_millis(500);
 /// How long an old version of a row stays in memory after a newer epoch has replaced it. Few reads are
@@ -164,6 +165,7 @@ impl Replicas {
                 rows.wanted_bytes + rows.wanted_past_bytes + replica.list_memory().all_bytes;
             let all_steps @ 1.. = self.budget.loadable_bytes() / LOADED_STEP_BYTES else { break };
             let threads = (bytes / WARMING_BYTES).clamp(1, WARMING_THREADS.min(all_steps));
+            let _cover = Cover::new(all_steps.min(u32::MAX.into()) * LOADED_STEP_BYTES);
             let load = |_| {
                 let replica = replica.clone();
                 self.ports.disk.run(move || {

@@ -18,6 +18,7 @@ use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 
 use super::{Deadline, deadline_of, given_patience, grant_of, priority_of, table};
+use crate::budget::audit;
 use crate::budget::intake::{Announced, Intake};
 use crate::caller::Caller;
 use crate::gateway::{Call, Counts, Outline, Place};
@@ -83,7 +84,7 @@ pub(super) async fn admit(
         Ok(admitted) => admitted,
         Err(refusal) => return refusal.into_http(),
     };
-    let run = |body| next.run(Request::from_parts(head, body));
+    let run = |body| audit::task("a write", next.run(Request::from_parts(head, body)));
     let Some(mut turn) = turn else { return run(axum::body::Body::new(body)).await };
     let arrived = Arc::new(AtomicUsize::new(0));
     let counter = arrived.clone();

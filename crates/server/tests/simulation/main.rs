@@ -33,3 +33,7 @@ mod sharing;
 mod space;
 mod sweep;
 mod world;
+
+/// With it, `SHOAL_AUDIT_MEMORY=1` holds each job to what was reserved for it.
+#[global_allocator]
+static ALLOCATOR: shoal_server::Allocator = shoal_server::Allocator;

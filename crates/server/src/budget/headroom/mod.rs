@@ -30,6 +30,7 @@ use tokio::time::Instant;
 
 use self::promise::Ledger;
 pub(crate) use self::promise::{Promise, Purpose};
+use super::audit::Cover;
 use super::merging;
 pub(crate) use crate::shortage::Shortage;
 use crate::vitals::{Cause, Trouble};
@@ -82,6 +83,7 @@ pub(crate) struct Claim {
     is_opening: bool,
     margin: Margin,
     all: Arc<Mutex<Claimed>>,
+    _cover: Cover,
 }
 
 /// The sums of all claims, of which a server may have thousands.
@@ -354,7 +356,14 @@ impl Estimate {
 
     fn add_claim(&self, need: Need, is_opening: bool, margin: Margin) -> Arc<Claim> {
         let (Need { disk, memory }, all) = (need, self.claims.clone());
-        let claim = Claim { disk: disk.into(), memory, is_opening, margin, all };
+        let claim = Claim {
+            disk: disk.into(),
+            memory,
+            is_opening,
+            margin,
+            all,
+            _cover: Cover::new(memory),
+        };
         claim.count(need, u64::add);
         Arc::new(claim)
     }

@@ -14,6 +14,7 @@ use shoal_protocol::Resource::{self, Disk, Memory};
 use tokio::time::Instant;
 
 use super::{Estimate, Gauge, Headroom, Need, Shortage};
+use crate::budget::audit::Cover;
 
 /// Small requests may have this much memory together, however little is free. It comes out of the
 /// reserve. So a full server still passes writes on to others, and applies those that it has stored.
@@ -52,6 +53,7 @@ pub(crate) struct Promise {
     headroom: Arc<Headroom>,
     need: Need,
     account: Account,
+    _cover: Cover,
 }
 
 #[derive(Clone, Copy)]
@@ -260,7 +262,9 @@ impl Headroom {
                 ledger.stored.disk += need.disk;
             }
         }
-        Promise { headroom: self.clone(), need, account }
+        // Nothing is allocated under the promise of a stored part. The follower asks again.
+        let _cover = Cover::new(if matches!(account, Account::Stored) { 0 } else { need.memory });
+        Promise { headroom: self.clone(), need, account, _cover }
     }
 }
 

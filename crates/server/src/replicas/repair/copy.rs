@@ -242,7 +242,7 @@ impl Copier<'_> {
             if !is_committed(&manifest, &slot, &state) {
                 return Err(StoreError::Absent(dir));
             }
-            let _claim = claim;
+            let _claims = [claim, budget.headroom.claim_to_open(manifest.replaying_bytes())];
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
             let mut replica = Replica::open(&dir)?;

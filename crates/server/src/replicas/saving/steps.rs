@@ -194,6 +194,8 @@ impl Replicas {
                     || own.is_step_awaited()
                     || (is_awaited() && own.unsaved_bytes() >= budget.unsaved_bytes())
             };
+            // A checkpoint copies that twice, for which rows leave room.
+            crate::budget::audit::grant(2 * own.unsaved_bytes());
             job(&own, &mut |bytes| pace(if is_hurried() { 0 } else { bytes }))
         };
         let outcome = self.ports.disk.compact(BYTES_PER_S, job).await;
