@@ -30,7 +30,7 @@ mod native {
         assembly::Loan,
         balance::{Balancer, pieces},
         changes::{erased_places, has_its_name, last_erasure},
-        client::{Client, Feeding, Snapshot, Source},
+        client::{Client, Snapshot, Source},
         columns::{convert_numbers, convert_texts, find_columns},
         hubs::neighbors,
         loader::Loader,
