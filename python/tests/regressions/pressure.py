@@ -41,7 +41,7 @@ IDS_A_WRITE = 10_000_000
 @pytest.fixture(autouse=True)
 def _audited(monkeypatch):
     """A server stops as soon as some work takes more memory than was reserved for it."""
-    monkeypatch.setenv("SHOAL_AUDIT_MEMORY", "log")  # TEMP
+    monkeypatch.setenv("SHOAL_AUDIT_MEMORY", "1")
 
 
 def watch(cluster, seconds=0, dead=()):
