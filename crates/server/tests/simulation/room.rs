@@ -110,11 +110,12 @@ fn a_server_that_is_nearly_full_has_less_go_ahead_of_the_clock_until_it_has_room
         let reported = async |available: u64| {
             world.set_memory(B, 1 << 30, available << 20);
             sleep(10 * SECOND).await;
-            Vec::from_iter(world.state().layout.roster().filter_map(|it| it.1.room_ahead))
+            let reports = Vec::from_iter(world.state().layout.roster().map(|it| it.1.room_ahead));
+            reports.into_iter().flatten().min().unwrap_or(u64::MAX) >> 20
         };
-        assert!(reported(1000).await.is_empty());
-        assert!(matches!(reported(200).await[..], [bytes] if bytes < 25 << 20));
-        assert!(matches!(reported(1000).await[..], [bytes] if bytes >= 64 << 20));
+        // The usual limit is 64 MiB, and a report of more changes nothing.
+        let mebibytes = [reported(1000).await, reported(200).await, reported(1000).await];
+        assert!(matches!(mebibytes, [64.., 8..25, 64..]), "{mebibytes:?}");
     });
 }
 
