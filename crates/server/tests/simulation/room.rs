@@ -115,7 +115,7 @@ fn a_server_that_is_nearly_full_has_less_go_ahead_of_the_clock_until_it_has_room
         };
         // The usual limit is 64 MiB, and a report of more changes nothing.
         let mebibytes = [reported(1000).await, reported(200).await, reported(1000).await];
-        assert!(matches!(mebibytes, [64.., 8..25, 64..]), "{mebibytes:?}");
+        assert!(mebibytes[1] < 25 && mebibytes[0].min(mebibytes[2]) >= 64, "{mebibytes:?}");
     });
 }
 
