@@ -159,6 +159,8 @@ in the history, at the commit that its entry names.
 | [less-code](less-code.md) | The source has almost no repeated or unused code, and did not shrink. |
 | [checks-of-format-15](checks-of-format-15.md) | What the recorder, the testers and the review's scripts showed at format 15. |
 | [checks-of-level-2](checks-of-level-2.md) | The same for the release with added types, with the audit and the fault campaigns. |
+| [checks-of-level-3](checks-of-level-3.md) | What was checked of the fixes at level 3, what failed, and what is left. |
+| [tests-of-level-3](tests-of-level-3.md) | A review of every change that those fixes made to existing tests. |
 | [last-checks](last-checks.md) | What the long checks showed at format 14, and which leads are left. |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes since format 12 cost in speed. |
 | [ci](ci.md) | CI builds side by side, and runs one pool of tests. |

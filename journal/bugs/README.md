@@ -1,7 +1,7 @@
 # The bugs
 
 Each bug that has been worked on has a file, which says how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-*Reviewed* says whether someone who did not write the fix has tried to break it. [The README](../../README.md#known-issues) says what the open ones mean for a user.
+*Reviewed* says whether someone who did not write the fix has tried to break it. *Briefly* means half an hour, for many fixes together. [The README](../../README.md#known-issues) says what the open ones mean for a user.
 
 ## Open
 
@@ -9,7 +9,19 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [copy_counts_fewer_superseded_rows](copy_counts_fewer_superseded_rows.md) | A copy does not count a hidden row that its original leaves out | no |
+| [copy_stores_an_erased_string_for_a_refused_write](copy_stores_an_erased_string_for_a_refused_write.md) | A copy stores an erased string for a write that would create its node, and is refused | no |
+| [cut_into_writes_decides_whether_a_row_is_dropped](cut_into_writes_decides_whether_a_row_is_dropped.md) | How records are cut into writes decides whether a node is dropped | no |
+| [erased_link_of_a_node_imported_with_a_time_stays_in_files](erased_link_of_a_node_imported_with_a_time_stays_in_files.md) | The erased link of a node that was imported with a time stays in the files | no |
+| [exports_of_formats_11_and_12_are_not_whole](exports_of_formats_11_and_12_are_not_whole.md) | Some exports of formats 11 and 12 import as another graph | no |
+| [follower_is_over_ten_seconds_behind_on_starved_cores](follower_is_over_ten_seconds_behind_on_starved_cores.md) | A follower is more than ten seconds behind on starved cores | no |
+| [loop_of_one_batch_counts_as_a_look](loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look (fixed in part) | no |
+| [merged_relation_takes_no_removal_with_feeds](merged_relation_takes_no_removal_with_feeds.md) | A relation that merges repeats takes no removal while the graph has feeds | no |
+| [ranks_that_are_given_rank_skip_seeds_after_a_swap](ranks_that_are_given_rank_skip_seeds_after_a_swap.md) | Ranks that were given `rank=` skipped seeds after a swap (fixed in part) | no |
+| [removal_misses_a_late_edge_that_creates_its_idle_node_anew](removal_misses_a_late_edge_that_creates_its_idle_node_anew.md) | A removal misses a late edge that creates its idle node anew | no |
+| [some_work_takes_more_memory_than_it_reserves](some_work_takes_more_memory_than_it_reserves.md) | Some work takes more memory than it reserves | no |
+| [swap_passes_a_copy_in_which_a_reversal_tied_the_other_way](swap_passes_a_copy_in_which_a_reversal_tied_the_other_way.md) | A swap passes a copy in which a reversal tied the other way | no |
+| [swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises](swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises.md) | A swap passes once a feed that was late is declared in the copy | no |
+| [writes_wait_while_the_leader_loses_packets](writes_wait_while_the_leader_loses_packets.md) | Writes can wait for over three seconds while the leader loses many packets (fixed in part) | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
 | [checkpoint_of_expired_rows_never_fits](checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
@@ -17,16 +29,15 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [sealing_after_an_upgrade_doubles_the_disk_in_use](sealing_after_an_upgrade_doubles_the_disk_in_use.md) | Sealing after an upgrade from format 11 can double the disk in use for a while | no |
 | [graph_backfilled_under_format_11_cannot_change_its_row_step](graph_backfilled_under_format_11_cannot_change_its_row_step.md) | A graph that was backfilled under format 11 cannot change its row step | no |
 | [large_write_is_refused_late](large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
-| [writes_wait_while_the_leader_loses_packets](writes_wait_while_the_leader_loses_packets.md) | Writes can wait for over three seconds while the leader loses many packets (fixed in part) | no |
 | [damaged_parts_of_every_snapshot_stop_the_catalog](damaged_parts_of_every_snapshot_stop_the_catalog.md) | The catalog waits for good if every member's files are damaged in the same place (fixed in part) | no |
 
 ## Shown impossible
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [grpc_removal_is_ignored_by_an_old_server](grpc_removal_is_ignored_by_an_old_server.md) | An old server acknowledged a gRPC removal and ignored it | no |
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
 | [idle_feed_holds_back_the_clock_of_a_copy](idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock (fixed within one cluster) | no |
-| [loop_of_one_batch_counts_as_a_look](loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
 | [ingest_doubles_what_nothing_shows_to_be_old](ingest_doubles_what_nothing_shows_to_be_old.md) | An ingest writes old edges again if nothing shows that they are old | no |
 | [ranks_that_take_turns_are_refused](ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [write_in_doubt_commits_much_later](write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
@@ -35,6 +46,154 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [backfill_replaces_a_current_row_that_had_no_time](backfill_replaces_a_current_row_that_had_no_time.md) | A backfill replaced a current row that had no time | briefly |
+| [backup_after_an_erasure_makes_clean_servers_unready](backup_after_an_erasure_makes_clean_servers_unready.md) | A backup after an erasure made clean servers unready | briefly |
+| [backup_copies_another_clusters_graph_from_a_reused_address](backup_copies_another_clusters_graph_from_a_reused_address.md) | A backup copied another cluster's graph from a reused address | briefly |
+| [backup_needs_the_right_to_delete](backup_needs_the_right_to_delete.md) | A backup needed the right to delete | briefly |
+| [backup_never_ends_on_a_slow_link](backup_never_ends_on_a_slow_link.md) | A backup never ended on a slow link | briefly |
+| [backup_of_a_history_does_not_fit_its_own_cluster](backup_of_a_history_does_not_fit_its_own_cluster.md) | A backup of a history did not fit the cluster that it came from | no |
+| [benchmarks_scorer_keeps_to_a_dead_server](benchmarks_scorer_keeps_to_a_dead_server.md) | The benchmark's gRPC caller kept calling servers that refused connections | briefly |
+| [chargeback_removes_every_payment_of_its_pair](chargeback_removes_every_payment_of_its_pair.md) | A chargeback removed every payment of its pair | briefly |
+| [chargeback_that_was_known_eight_days_ago_is_refused_with_false_advice](chargeback_that_was_known_eight_days_ago_is_refused_with_false_advice.md) | A late chargeback was refused with false advice | briefly |
+| [chargeback_with_digit_ids_read_as_integers_is_acknowledged_and_lost](chargeback_with_digit_ids_read_as_integers_is_acknowledged_and_lost.md) | A chargeback whose ids were read as integers was lost | briefly |
+| [committed_write_with_strings_is_not_acknowledged_while_a_partition_is_down](committed_write_with_strings_is_not_acknowledged_while_a_partition_is_down.md) | A committed write with strings was not acknowledged again while a partition was down | no |
+| [committed_write_with_strings_is_refused_after_an_erasure](committed_write_with_strings_is_refused_after_an_erasure.md) | The repeat of a committed write was refused once one of its strings was erased | no |
+| [connect_says_that_a_cluster_with_graphs_has_none](connect_says_that_a_cluster_with_graphs_has_none.md) | `connect` said that a cluster with graphs had none | no |
+| [connection_from_before_a_swap_cannot_add_strings](connection_from_before_a_swap_cannot_add_strings.md) | A connection from before a swap could not add string ids | no |
+| [converted_graph_gets_a_window_without_a_limit_on_jumps](converted_graph_gets_a_window_without_a_limit_on_jumps.md) | A graph from format 10 got a window without a limit on jumps | no |
+| [copy_counts_fewer_superseded_rows](copy_counts_fewer_superseded_rows.md) | A copy counts fewer superseded rows than its original | no |
+| [corrected_edge_is_lost_while_an_unrelated_feed_is_idle](corrected_edge_is_lost_while_an_unrelated_feed_is_idle.md) | A corrected edge was lost while another feed was idle | no |
+| [data_that_is_not_the_graph](data_that_is_not_the_graph.md) | A loader took a `Data` with other edges or other times than the graph's | no |
+| [disk_that_fails_to_sync_stops_a_server_that_is_short_of_memory](disk_that_fails_to_sync_stops_a_server_that_is_short_of_memory.md) | A disk that failed to sync stopped a server that was short of memory | no |
+| [edge_ten_years_older_than_the_import_cannot_be_removed_by_its_time](edge_ten_years_older_than_the_import_cannot_be_removed_by_its_time.md) | An old edge could not be removed by its time | no |
+| [empty_hint_stops_an_ingest_which_blames_another_record](empty_hint_stops_an_ingest_which_blames_another_record.md) | An empty hint stopped an ingest, which blamed another record | briefly |
+| [erase_passes_over_the_first_id_of_a_file_with_a_byte_order_mark](erase_passes_over_the_first_id_of_a_file_with_a_byte_order_mark.md) | `shoal erase -` passed over ids after a byte order mark or before a space | briefly |
+| [erased_edges_of_an_idle_node_stay_in_files_beside_a_pin](erased_edges_of_an_idle_node_stay_in_files_beside_a_pin.md) | The erased edges of an idle node stayed in files beside a pin | no |
+| [erased_link_of_a_relation_without_times_stays_in_files](erased_link_of_a_relation_without_times_stays_in_files.md) | An erased link of a relation without times stayed in the files | no |
+| [erased_node_never_expires_from_the_backup_of_a_quiet_graph](erased_node_never_expires_from_the_backup_of_a_quiet_graph.md) | An erased node never expired from the backup of a quiet graph | briefly |
+| [erasing_a_string_loses_the_node_whose_hash_collides](erasing_a_string_loses_the_node_whose_hash_collides.md) | Erasing a string lost the node whose string had the same hash | no |
+| [erasure_does_not_wait_for_queued_records_of_the_latest_time](erasure_does_not_wait_for_queued_records_of_the_latest_time.md) | An erasure did not wait for queued records of the latest time | briefly |
+| [erasure_hides_an_innocent_link_of_a_merged_relation](erasure_hides_an_innocent_link_of_a_merged_relation.md) | An erasure hid another account's link, in a relation that merges repeats | briefly |
+| [erasure_takes_a_minute_after_a_backup_that_has_finished](erasure_takes_a_minute_after_a_backup_that_has_finished.md) | An erasure took a minute after a backup that had finished | no |
+| [erasure_that_a_swap_overtakes_leaves_the_node_in_service](erasure_that_a_swap_overtakes_leaves_the_node_in_service.md) | An erasure that a swap overtook left the node in service, and said nothing | briefly |
+| [erasure_that_does_not_fit_is_done_in_part](erasure_that_does_not_fit_is_done_in_part.md) | An erasure of over 8,000 ids that did not fit was done in part | briefly |
+| [erasure_waits_for_a_base_that_a_slow_store_holds_up](erasure_waits_for_a_base_that_a_slow_store_holds_up.md) | An erasure waited for as long as a backup copied a partition | briefly |
+| [erasure_while_a_server_is_down_stops_the_follower](erasure_while_a_server_is_down_stops_the_follower.md) | An erasure while a server was down stopped the follower | briefly |
+| [every_server_takes_over_one_slow_erasure](every_server_takes_over_one_slow_erasure.md) | Every server took over one slow erasure | briefly |
+| [expiry_lists_a_whole_backup_in_memory](expiry_lists_a_whole_backup_in_memory.md) | Expiry listed a whole backup in memory, and listings were trusted too far | briefly |
+| [export_that_an_erasure_overtakes_while_it_sorts_succeeds](export_that_an_erasure_overtakes_while_it_sorts_succeeds.md) | An export succeeded although an erasure had overtaken it | briefly |
+| [fast_feed_fills_the_memory_and_locks_out_the_slowest](fast_feed_fills_the_memory_and_locks_out_the_slowest.md) | A fast feed filled the memory, and locked out the slowest | no |
+| [features_reply_lacks_the_integer_that_erase_needs](features_reply_lacks_the_integer_that_erase_needs.md) | graph.proto sent callers to `Features` for an id that it lacks | no |
+| [feed_that_goes_idle_kills_every_server](feed_that_goes_idle_kills_every_server.md) | A feed that went idle got every server killed | no |
+| [files_that_metadata_does_not_list_are_read](files_that_metadata_does_not_list_are_read.md) | Files that `_metadata` does not list were read | briefly |
+| [finer_time_unit_shrinks_an_exports_window](finer_time_unit_shrinks_an_exports_window.md) | A finer unit shrank an export's window | briefly |
+| [first_batches_of_a_job_all_get_turns_and_fail](first_batches_of_a_job_all_get_turns_and_fail.md) | A job's first batches all got turns, and failed | briefly |
+| [first_string_ids_leave_a_gap_in_the_backup](first_string_ids_leave_a_gap_in_the_backup.md) | A graph's first string ids left a gap in its backup | briefly |
+| [first_trainers_never_queue_for_turns](first_trainers_never_queue_for_turns.md) | The first trainers never queued for turns | briefly |
+| [float16_gives_a_scorer_infinity_without_a_warning](float16_gives_a_scorer_infinity_without_a_warning.md) | float16 gave infinity for 70,000 | no |
+| [follower_builds_its_new_base_on_files_that_are_being_deleted](follower_builds_its_new_base_on_files_that_are_being_deleted.md) | A follower built its new base on files that were being deleted | briefly |
+| [follower_falls_a_minute_behind_a_healthy_cluster_whose_disks_are_fairly_full](follower_falls_a_minute_behind_a_healthy_cluster_whose_disks_are_fairly_full.md) | A follower fell a minute behind a healthy cluster whose disks were fairly full | briefly |
+| [follower_reports_a_fresh_backup_after_its_folder_was_unmounted](follower_reports_a_fresh_backup_after_its_folder_was_unmounted.md) | A follower reported a fresh backup after its folder had been unmounted | briefly |
+| [following_backup_slows_every_write_while_a_feed_lags](following_backup_slows_every_write_while_a_feed_lags.md) | A following backup slowed every write while a feed lagged | no |
+| [grpc_feed_goes_idle_while_its_write_waits_for_strings](grpc_feed_goes_idle_while_its_write_waits_for_strings.md) | A gRPC feed went idle while its write waited for strings | no |
+| [grpc_names_an_unknown_string_by_its_hash](grpc_names_an_unknown_string_by_its_hash.md) | gRPC named an unknown string by its hash | no |
+| [grpc_replies_are_cut_off_far_below_their_share_of_memory](grpc_replies_are_cut_off_far_below_their_share_of_memory.md) | Large gRPC replies closed other callers' connections | briefly |
+| [grpc_sample_fails_while_one_type_lacks_its_x](grpc_sample_fails_while_one_type_lacks_its_x.md) | gRPC's `Sample` failed while one type lacked its `x` | no |
+| [grpc_says_unknown_node_beyond_max_lag](grpc_says_unknown_node_beyond_max_lag.md) | gRPC said that a node was unknown beyond `max_lag` | no |
+| [guides_consumer_never_goes_on_after_its_feed_was_idle](guides_consumer_never_goes_on_after_its_feed_was_idle.md) | A consumer never went on after its feed was idle | briefly |
+| [guides_scorer_and_trainer_cannot_start_after_a_type_is_added](guides_scorer_and_trainer_cannot_start_after_a_type_is_added.md) | The guide's scorer and trainer could not start after a type was added | no |
+| [idle_servers_give_turns_without_limit](idle_servers_give_turns_without_limit.md) | Servers that held nothing of a graph gave turns without limit | briefly |
+| [import_features_never_works_through_a_server_of_the_last_release](import_features_never_works_through_a_server_of_the_last_release.md) | `import_features` never worked through a server of 239b0ff6 | no |
+| [import_never_ends_after_a_workers_mount_hangs](import_never_ends_after_a_workers_mount_hangs.md) | An import never ended after a worker's mount hung | no |
+| [inference_dies_of_an_erasure](inference_dies_of_an_erasure.md) | `model.inference` died of an erasure | no |
+| [inference_ignores_the_loaders_weights](inference_ignores_the_loaders_weights.md) | `model.inference` ignored the loader's weights | no |
+| [ingest_of_removals_ignores_their_ids_and_removes_other_edges](ingest_of_removals_ignores_their_ids_and_removes_other_edges.md) | An ingest of removals ignored their ids | briefly |
+| [ingest_takes_numbers_for_other_string_ids](ingest_takes_numbers_for_other_string_ids.md) | An ingest took numbers for other string ids | briefly |
+| [ingest_with_fill_nulls_cannot_go_on_after_an_upgrade](ingest_with_fill_nulls_cannot_go_on_after_an_upgrade.md) | An ingest with `--fill-nulls` could not go on after an upgrade | no |
+| [interrupted_restore_hides_a_copy_of_the_strings_from_every_erasure](interrupted_restore_hides_a_copy_of_the_strings_from_every_erasure.md) | An interrupted restore hid a copy of the strings from every erasure | no |
+| [javascript_scorer_prints_garbage_for_16_bit_features](javascript_scorer_prints_garbage_for_16_bit_features.md) | The JavaScript scorer printed garbage for 16-bit features | no |
+| [job_on_a_pin_cannot_resume_after_an_erasure](job_on_a_pin_cannot_resume_after_an_erasure.md) | A job could not resume after an erasure | no |
+| [json_known_at_in_another_unit_leaks_the_future](json_known_at_in_another_unit_leaks_the_future.md) | A line's `known_at` in another unit leaked the future | briefly |
+| [key_exchange_is_p384_and_makes_handshakes_dear](key_exchange_is_p384_and_makes_handshakes_dear.md) | Connections exchanged keys with P-384 | briefly |
+| [known_at_in_the_names_of_folders_is_ignored](known_at_in_the_names_of_folders_is_ignored.md) | `known_at` in the names of folders was ignored | no |
+| [lag_is_false_after_a_second_look_up_of_strings](lag_is_false_after_a_second_look_up_of_strings.md) | `lag` left out a second look-up of strings | no |
+| [large_writes_take_the_scorers_room_ahead_of_the_clock](large_writes_take_the_scorers_room_ahead_of_the_clock.md) | Large writes took the scorer's room ahead of the clock | no |
+| [last_step_of_erasing_a_hub_stops_all_reads_and_writes](last_step_of_erasing_a_hub_stops_all_reads_and_writes.md) | The last step of erasing a hub stopped all reads and writes | briefly |
+| [late_edge_of_a_relation_without_times_is_not_counted](late_edge_of_a_relation_without_times_is_not_counted.md) | A late edge of a relation without times was not counted | briefly |
+| [late_erasure_destroys_a_node_that_was_created_anew](late_erasure_destroys_a_node_that_was_created_anew.md) | A delayed erasure destroyed a node that had been created anew | briefly |
+| [lines_lose_the_times_that_files_and_writes_heed](lines_lose_the_times_that_files_and_writes_heed.md) | Lines lost times that files and writes heed | briefly |
+| [link_loader_on_a_pin_dies_of_an_erased_negative](link_loader_on_a_pin_dies_of_an_erased_negative.md) | A link loader on a pin died of an erased negative | no |
+| [loader_ignores_the_weights_of_its_data](loader_ignores_the_weights_of_its_data.md) | A loader ignored the weights of its `Data` | no |
+| [loader_on_a_history_with_a_few_old_edges_kills_every_server](loader_on_a_history_with_a_few_old_edges_kills_every_server.md) | A loader with `time_slice` got every server killed if a few edges were very old | no |
+| [loader_on_nodes_with_many_versions_kills_every_server](loader_on_nodes_with_many_versions_kills_every_server.md) | A loader with `time_slice` got every server killed if nodes had many versions | no |
+| [loaders_behind_one_full_link_get_no_batch](loaders_behind_one_full_link_get_no_batch.md) | Loaders that shared a full link got no batch from 16 servers | briefly |
+| [lost_partition_fails_grpc_calls_that_do_not_touch_it](lost_partition_fails_grpc_calls_that_do_not_touch_it.md) | Calls for a lost partition took all threads of a server | briefly |
+| [manuals_call_that_purges_now_is_refused_on_a_graph_with_types](manuals_call_that_purges_now_is_refused_on_a_graph_with_types.md) | `graph.erase([])` was refused on a graph with types | briefly |
+| [manuals_grpc_writer_crashes_in_a_long_outage](manuals_grpc_writer_crashes_in_a_long_outage.md) | The manual's gRPC writer crashed in a long outage | no |
+| [missing_string_id_fails_a_read_while_the_catalog_is_down](missing_string_id_fails_a_read_while_the_catalog_is_down.md) | An unknown string failed a read while the catalog was down | no |
+| [moving_the_cluster_destroys_a_graph_that_came_from_a_backup](moving_the_cluster_destroys_a_graph_that_came_from_a_backup.md) | Moving a cluster destroyed a graph that came from a backup | no |
+| [name_of_several_servers_reaches_only_the_first](name_of_several_servers_reaches_only_the_first.md) | A name with several addresses reached only the first | briefly |
+| [one_busy_counter_stops_a_server_from_managing_its_memory](one_busy_counter_stops_a_server_from_managing_its_memory.md) | One node with a row each second stopped a server from managing its memory | no |
+| [one_erasure_ends_every_renewal](one_erasure_ends_every_renewal.md) | One erasure ended every renewal | briefly |
+| [one_erasure_stops_the_last_releases_loaders_on_the_live_graph](one_erasure_stops_the_last_releases_loaders_on_the_live_graph.md) | One erasure stopped the loaders of 239b0ff6 on the live graph | no |
+| [one_grpc_sample_gets_a_server_killed](one_grpc_sample_gets_a_server_killed.md) | One gRPC `Sample` got a server killed | no |
+| [one_hung_mount_keeps_an_import_from_starting](one_hung_mount_keeps_an_import_from_starting.md) | One hung mount kept an import from starting | no |
+| [one_slow_trainer_holds_the_only_turn_and_stalls_all_others](one_slow_trainer_holds_the_only_turn_and_stalls_all_others.md) | One job behind a slow link held the only turn | no |
+| [options_are_ignored_for_a_typed_export](options_are_ignored_for_a_typed_export.md) | Options were ignored for an export with types | briefly |
+| [pairs_use_the_window_of_an_earlier_epoch](pairs_use_the_window_of_an_earlier_epoch.md) | `sample_pairs` used the window of an earlier epoch | no |
+| [pyg_loader_on_the_live_graph_dies_of_an_erasure](pyg_loader_on_the_live_graph_dies_of_an_erasure.md) | PyG's loaders on the live graph died of an erasure | no |
+| [pyg_workers_hand_over_an_erased_node](pyg_workers_hand_over_an_erased_node.md) | PyG's workers handed over an erased node | no |
+| [ranks_on_one_pin_deal_differently_after_an_erasure](ranks_on_one_pin_deal_differently_after_an_erasure.md) | Ranks on one pin dealt differently after an erasure | no |
+| [reads_never_recover_from_their_own_reconnections](reads_never_recover_from_their_own_reconnections.md) | Python services kept three healthy servers down by reconnecting | briefly |
+| [reboot_of_the_followers_machine_leaves_a_gap_in_the_backup](reboot_of_the_followers_machine_leaves_a_gap_in_the_backup.md) | A reboot of the follower's machine left a gap in the backup | briefly |
+| [redelivered_file_of_removals_removes_later_edges](redelivered_file_of_removals_removes_later_edges.md) | A file of removals that came again removed later edges | briefly |
+| [removal_ahead_in_an_empty_relation_costs_the_proof](removal_ahead_in_an_empty_relation_costs_the_proof.md) | A removal in an empty relation cost the proof | briefly |
+| [removal_ignores_a_time_in_its_folders_name_or_an_id_of_text](removal_ignores_a_time_in_its_folders_name_or_an_id_of_text.md) | A removal ignored a time in its folder's name, or an id of text | no |
+| [removal_in_the_year_9999_is_imported](removal_in_the_year_9999_is_imported.md) | A removal in the year 9999 was imported | briefly |
+| [removal_of_a_hubs_edges_fails_other_clients](removal_of_a_hubs_edges_fails_other_clients.md) | One removal of a hub's edges made other clients fail | no |
+| [removal_with_a_time_in_another_unit_removes_nothing](removal_with_a_time_in_another_unit_removes_nothing.md) | A removal with a time in another unit removed nothing | briefly |
+| [removal_with_its_own_time_and_an_id_now_removes_nothing](removal_with_its_own_time_and_an_id_now_removes_nothing.md) | A removal's own time was taken for its edge's | no |
+| [removals_that_wait_on_a_hub_let_one_read_kill_every_server](removals_that_wait_on_a_hub_let_one_read_kill_every_server.md) | Removals that waited on a hub let one read get every server killed | no |
+| [removed_link_comes_back_in_a_copy_of_a_graph_without_a_clock](removed_link_comes_back_in_a_copy_of_a_graph_without_a_clock.md) | A removed link came back in a copy | briefly |
+| [renewal_loses_a_chargeback_and_the_swap_allows_it](renewal_loses_a_chargeback_and_the_swap_allows_it.md) | A renewal lost a chargeback, and the swap allowed it | briefly |
+| [renewal_stops_a_running_job_whose_ranks_are_given_rank](renewal_stops_a_running_job_whose_ranks_are_given_rank.md) | A renewal stopped a running job whose ranks were given `rank=` | no |
+| [renewals_import_command_fails_on_a_graph_with_types](renewals_import_command_fails_on_a_graph_with_types.md) | The renewal's import failed on a graph with types | no |
+| [renewed_graph_stores_an_erased_string_again](renewed_graph_stores_an_erased_string_again.md) | A renewed graph stored an erased string again | no |
+| [replica_of_a_lost_history_is_served](replica_of_a_lost_history_is_served.md) | A replica of a lost history was served if its folder was put back by hand | no |
+| [restarted_replica_of_strings_saves_other_files_than_its_peers](restarted_replica_of_strings_saves_other_files_than_its_peers.md) | A restarted replica of strings saved other files than its peers | no |
+| [restore_before_an_erasure_gives_a_node_without_its_string](restore_before_an_erasure_gives_a_node_without_its_string.md) | A restore to before an erasure gave a node without its string | briefly |
+| [restore_that_does_not_fit_kills_every_server_again_at_each_start](restore_that_does_not_fit_kills_every_server_again_at_each_start.md) | A restore that did not fit killed every server, again at each start | no |
+| [restored_graph_with_feeds_cannot_erase](restored_graph_with_feeds_cannot_erase.md) | A restored graph with feeds could not erase | briefly |
+| [reversal_is_lost_if_the_consumer_of_its_payment_was_away_for_30_seconds](reversal_is_lost_if_the_consumer_of_its_payment_was_away_for_30_seconds.md) | A reversal was lost if its payment's feed was idle | briefly |
+| [rolling_update_on_kubernetes_can_stop_a_second_replica](rolling_update_on_kubernetes_can_stop_a_second_replica.md) | A rolling update on Kubernetes could stop a second replica | no |
+| [round_merges_integer_codes](round_merges_integer_codes.md) | `--round` merged integer codes | briefly |
+| [round_refuses_an_amount_that_happens_to_be_whole](round_refuses_an_amount_that_happens_to_be_whole.md) | `--round` refused an amount that happened to be whole | no |
+| [rows_in_memory_get_every_write_refused_for_good](rows_in_memory_get_every_write_refused_for_good.md) | Narrow rows in memory got every write refused for good | no |
+| [rows_in_seconds_beside_edges_in_milliseconds_leak](rows_in_seconds_beside_edges_in_milliseconds_leak.md) | Rows in seconds leaked beside edges in milliseconds | briefly |
+| [run_on_a_pin_changes_in_silence_after_an_erasure](run_on_a_pin_changes_in_silence_after_an_erasure.md) | A run on a pin changed in silence after an erasure | no |
+| [scoring_never_recovers_from_a_short_outage](scoring_never_recovers_from_a_short_outage.md) | Scoring and writes stayed down after two servers had paused for four seconds | briefly |
+| [second_backup_hides_that_the_follower_has_died](second_backup_hides_that_the_follower_has_died.md) | A second backup hid that the follower had died | briefly |
+| [serial_dates_and_nan_pass_in_silence](serial_dates_and_nan_pass_in_silence.md) | Serial dates and NaN passed in silence | briefly |
+| [silent_giver_of_turns_slows_every_batch_for_good](silent_giver_of_turns_slows_every_batch_for_good.md) | A giver of turns that hung slowed every batch with a short timeout | no |
+| [slow_grpc_reader_holds_the_room_for_replies_and_fails_a_scorer](slow_grpc_reader_holds_the_room_for_replies_and_fails_a_scorer.md) | A slow reader of large replies failed a scorer's calls | no |
+| [small_batches_of_two_kinds_wait_for_turns](small_batches_of_two_kinds_wait_for_turns.md) | Small batches of two kinds waited for turns | briefly |
+| [small_reads_of_quiet_nodes_get_the_server_killed](small_reads_of_quiet_nodes_get_the_server_killed.md) | Small reads of quiet nodes got a server killed | no |
+| [small_write_of_empty_sections_gets_a_server_killed](small_write_of_empty_sections_gets_a_server_killed.md) | A write of empty sections got a server killed | no |
+| [stray_file_stops_every_purge](stray_file_stops_every_purge.md) | A stray file stopped every purge, and the status said nothing | briefly |
+| [swap_accepts_a_copy_whose_feed_was_late](swap_accepts_a_copy_whose_feed_was_late.md) | A swap accepted a copy in which a feed had been late | no |
+| [swap_and_resume_ignore_known_at](swap_and_resume_ignore_known_at.md) | A swap and a resumed ingest ignored `known_at` | briefly |
+| [swap_believes_a_restored_copy_that_has_dropped_a_group](swap_believes_a_restored_copy_that_has_dropped_a_group.md) | A swap believed a restored copy that had dropped a group | no |
+| [swap_compares_only_the_start_of_a_binary_bookmark](swap_compares_only_the_start_of_a_binary_bookmark.md) | A swap compared only the start of a binary bookmark | no |
+| [swap_with_a_copy_called_default_needs_no_proof](swap_with_a_copy_called_default_needs_no_proof.md) | A swap with a copy called `default` needed no proof | no |
+| [two_graphs_that_begin_a_backup_at_one_url_spoil_it_and_verify_passes](two_graphs_that_begin_a_backup_at_one_url_spoil_it_and_verify_passes.md) | Two graphs that began a backup at one URL spoiled it, and `--verify` passed | briefly |
+| [values_that_changed_in_silence](values_that_changed_in_silence.md) | Three ways in which a value changed in silence | no |
+| [verify_passes_a_backup_that_has_lost_a_piece_of_its_log](verify_passes_a_backup_that_has_lost_a_piece_of_its_log.md) | `--verify` passed a backup that had lost a piece of its log | briefly |
+| [weighted_read_as_of_a_time_panics_after_a_removal_ahead_of_the_clock](weighted_read_as_of_a_time_panics_after_a_removal_ahead_of_the_clock.md) | A weighted read as of a time panicked in every replica | briefly |
+| [window_without_a_unit_deletes_every_edge](window_without_a_unit_deletes_every_edge.md) | A window without a unit deleted every edge | no |
+| [worker_imports_its_damaged_copy_of_an_export](worker_imports_its_damaged_copy_of_an_export.md) | A worker imported its damaged copy of an export | briefly |
+| [write_drops_a_scalar_time_beside_removals_or_rows](write_drops_a_scalar_time_beside_removals_or_rows.md) | A write dropped a time that belonged to no record | briefly |
+| [write_that_the_catalog_refuses_stores_an_erased_string_again](write_that_the_catalog_refuses_stores_an_erased_string_again.md) | A write that the catalog refused stored an erased string again | briefly |
+| [zeros_for_missing_nodes_get_a_server_killed](zeros_for_missing_nodes_get_a_server_killed.md) | Reads with `missing="zeros"` got a server killed | no |
 | [pin_lacks_nodes_in_a_long_history](pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [removal_outgrows_memory](removal_outgrows_memory.md) | One removal took a server past its memory | no |
 | [erasing_a_hub_outgrows_memory](erasing_a_hub_outgrows_memory.md) | Erasing a hub took a server past its memory | no |
@@ -61,10 +220,8 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [ingest_of_logins_is_stuck_when_the_refused_record_is_removed](ingest_of_logins_is_stuck_when_the_refused_record_is_removed.md) | An ingest is stuck if the record that placed an edge without `known_at` is removed | no |
 | [resumed_ingest_of_format_13_ignores_known_at](resumed_ingest_of_format_13_ignores_known_at.md) | An ingest that an earlier release began goes on without `known_at`, in silence | no |
 | [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that made and used the same loaders in different orders each took all seeds | no |
-| [data_that_is_not_the_graph](data_that_is_not_the_graph.md) | A loader took a `Data` with other edges or other times than the graph's | no |
 | [lagging_feed_stalls_the_trainers](lagging_feed_stalls_the_trainers.md) | A feed that lagged stalled the trainers, and one that stopped got servers killed | no |
 | [lightning_repeats_the_batches_of_a_short_loader](lightning_repeats_the_batches_of_a_short_loader.md) | Lightning repeated the batches of a short loader | no |
-| [values_that_changed_in_silence](values_that_changed_in_silence.md) | A gap in pandas became NaN, PySpark's rows swapped columns, and float16 gave infinity | no |
 | [governed_folders](../governed-folders.md) | A Spark stream lost a day, failed jobs doubled edges, a key was read as a URL, and `NULL` became a hub | no |
 | [sound_checkpoint_is_deleted_while_its_replica_waits_for_repair](sound_checkpoint_is_deleted_while_its_replica_waits_for_repair.md) | The only sound checkpoint was deleted while its replica waited for a repair | no |
 | [malformed_line_backdates_the_undated_logins_that_begin_later_files](malformed_line_backdates_the_undated_logins_that_begin_later_files.md) | A malformed line let edges without `known_at` go ahead of earlier files | no |
@@ -242,7 +399,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [check_calls_a_slow_last_read_a_lost_write](check_calls_a_slow_last_read_a_lost_write.md) | The checker called a slow last read a lost write | no |
 | [columns_with_a_comma_are_imported_as_zeros](columns_with_a_comma_are_imported_as_zeros.md) | Columns with a comma in their names were imported as zeros | no |
 | [conversion_gives_up_damaged_logs_that_the_old_release_can_mend](conversion_gives_up_damaged_logs_that_the_old_release_can_mend.md) | The conversion gave up damaged logs that the old release could mend | no |
-| [converted_graph_gets_a_window_without_a_limit_on_jumps](converted_graph_gets_a_window_without_a_limit_on_jumps.md) | A graph from format 10 got a window without a limit on jumps | no |
 | [copy_drops_the_node_of_a_late_edge_and_reads_fail](copy_drops_the_node_of_a_late_edge_and_reads_fail.md) | A copy dropped the node of a late edge, and reads then failed | no |
 | [copy_leaves_out_late_rows](copy_leaves_out_late_rows.md) | The copy of an export left out late rows that the original took | no |
 | [counts_in_a_frame_without_names_are_stored_as_bits](counts_in_a_frame_without_names_are_stored_as_bits.md) | Counts in a frame without names were stored as bits | no |
@@ -654,7 +810,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [repair_deletes_the_only_copy](repair_deletes_the_only_copy.md) | A repair replaced the only copy of a write by an older checkpoint | yes |
 | [repair_stops_writes_on_disks_two_thirds_full](repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stopped writes on disks that were two thirds full | yes |
 | [repair_waits_for_ever_on_a_failing_disk](repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
-| [replica_of_a_lost_history_is_served](replica_of_a_lost_history_is_served.md) | A replica of a lost history was served if its folder was put back by hand | no |
 | [reported_restore_loses_later_writes](reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | yes |
 | [restart_doubles_row_versions_past_a_lowered_limit](restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered could outgrow it as it restarted | yes |
 | [restart_of_several_partitions_stops_writes](restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions could refuse writes after a restart | no |

@@ -14,7 +14,7 @@
 
 **Cause.** A replica's claim leaves out the log that it decodes as it opens. A checkpoint probably copies what is unsaved twice, and rows leave room for one copy. The gateway's price counts a write's ids and rows, but not its sections.
 
-**Fix.** None yet. The first two have a fix that has had too few runs to be released. The third needs a price for each section in `gateway/room.rs`.
+**Fix.** None yet. The first two have a fix that has had too few runs to be released, at commit 4538ded4. The third needs a price for each section in `gateway/room.rs`.
 
 **Test.** None. It needs that count of allocations, which is not released either.
 
