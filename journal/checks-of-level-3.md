@@ -19,11 +19,11 @@ This entry says what was checked, what failed, and what is left. The machine had
 | e7b97da6's clients and input | 30 min | 7, all fixed |
 | e7b97da6's tools for operators | 45 min | 8, all fixed |
 | the fixes of backups, removals and input | 20 min | 7, of which 5 were new. One is open. |
-| the fixes of erasing and overload | 28 min | 6, of which 5 were new. One is fixed only in part. |
+| the fixes of erasing and overload | 28 min | 6, of which 5 were new. All are fixed. |
 | the fixes of loaders, strings and swaps | 9 min | 4, of which 3 were new. One is open. |
 
 Nobody else has tried the fixes of memory, the restore from disks, or the repairs of what the last three testers found.
-[A review of the changed tests](tests-of-level-3.md) found six that were weaker. Four went back to their old text with the refusal above, and the model of time plays its old seeds as before.
+[A review of the changed tests](tests-of-level-3.md) found six that were weaker. Four went back to their old text with the refusal above, the model of time plays its old seeds as before, and the frozen trainers were rewritten. Nobody has reviewed those two repairs, or the tests that changed after them.
 
 The review's recorder and its check of erasures model the old rules, and now complain wrongly. The recorder needs two changes: a row without a time counts as given the time from which it holds, and an erasure leaves out the nodes in `spared`.
 The check of erasures lacks the rule that a removal takes an idle feed's late edges.
@@ -45,7 +45,8 @@ The check of erasures lacks the rule that a removal takes an idle feed's late ed
 
 - The first full CI, at 2ede9d84, failed on a lint. Its tests were then started by hand, at a load of 250, and stopped at 6%. The simulation's model lacked the new rule for `--max-late`.
   `test_the_rules_of_many_relations_can_be_changed_often_and_exported` and `test_thousands_of_deleted_files_do_not_fill_the_catalog` timed out, and were not traced. The former did so three times in all.
-- The second, at 5bcac936, was run by hand too. Tests failed on the refusal that was then taken back, and on windows without a unit.
+- The second, at 5bcac936, was run by hand too. Tests failed on the refusal that was then taken back, on windows without a unit, on a test that needs a debug build, and on a deadline's test that expected a write to look its strings up first.
+  `test_putting_a_large_batch_together_does_not_outlast_the_deadline` took 0.6 s where 0.4 are allowed, beside all other tests, where CI gives it cores of its own.
 
 ## Leads
 
