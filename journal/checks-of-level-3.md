@@ -28,6 +28,15 @@ Nobody else has tried the fixes of memory, the restore from disks, or the repair
 The review's recorder and its check of erasures model the old rules, and now complain wrongly. The recorder needs two changes: a row without a time counts as given the time from which it holds, and an erasure leaves out the nodes in `spared`.
 The check of erasures lacks the rule that a removal takes an idle feed's late edges.
 
+## What the fixes cost
+
+Nothing that three alternating runs can show. Each was `benchmarks/one-machine/case.sh U8 7301` for 20 s on an idle machine, with 12 batches checked and none wrong. H and a lone score were not measured.
+
+| commit | batches/s | ms of CPU for a batch | slowest 1%, ms |
+| --- | --- | --- | --- |
+| e7b97da6 | 23.2, 19.8, 22.6 | 658, 771, 673 | 1046, 1227, 987 |
+| 21f11794, before the last repairs | 22.4, 24.0, 20.9 | 684, 638, 729 | 1023, 1006, 1121 |
+
 ## What is not shown
 
 | part | run | not run |
@@ -45,8 +54,9 @@ The check of erasures lacks the rule that a removal takes an idle feed's late ed
 
 - The first full CI, at 2ede9d84, failed on a lint. Its tests were then started by hand, at a load of 250, and stopped at 6%. The simulation's model lacked the new rule for `--max-late`.
   `test_the_rules_of_many_relations_can_be_changed_often_and_exported` and `test_thousands_of_deleted_files_do_not_fill_the_catalog` timed out, and were not traced. The former did so three times in all.
-- The second, at 5bcac936, was run by hand too. Tests failed on the refusal that was then taken back, on windows without a unit, on a test that needs a debug build, and on a deadline's test that expected a write to look its strings up first.
-  `test_putting_a_large_batch_together_does_not_outlast_the_deadline` took 0.6 s where 0.4 are allowed, beside all other tests, where CI gives it cores of its own.
+- The second, at 5bcac936, was run by hand too. Tests failed on the refusal that was then taken back, on windows without a unit, on a test that needs a debug build, on a mistake in a new test, and on a new route that had no entry in the table of rights.
+  A deadline's test slowed a Python function that writes no longer call. A test with a paused server replaced its case for writes.
+  `test_putting_a_large_batch_together_does_not_outlast_the_deadline` took 0.6 s where 0.4 are allowed, beside all other tests, where CI gives it cores of its own. It passed when it was run again with less beside it.
 
 ## Leads
 

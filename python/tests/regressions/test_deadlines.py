@@ -22,9 +22,8 @@ TIMEOUT = 4
         lambda graph: graph.sample(["a"], [1], timeout=TIMEOUT),
         lambda graph: graph.features(["a"], timeout=TIMEOUT),
         lambda graph: graph.degree(["a"], timeout=TIMEOUT),
-        lambda graph: graph.write(src=["a"], dst=["b"], timeout=TIMEOUT),
     ],
-    ids=["sample", "features", "degree", "write"],
+    ids=["sample", "features", "degree"],
 )
 def test_looking_up_string_ids_counts_against_the_deadline(servers, monkeypatch, call):
     cluster = servers(1).up()
@@ -43,6 +42,20 @@ def test_looking_up_string_ids_counts_against_the_deadline(servers, monkeypatch,
     with pytest.raises((shoal.Unavailable, shoal.WriteInDoubt)):
         call(graph)
     # A deadline for each request would make it 7.5 seconds.
+    assert time.monotonic() - began < 1.5 * TIMEOUT
+
+
+@pytest.mark.parametrize("key", [None, "once"])
+def test_a_write_and_the_look_ups_of_its_strings_share_one_deadline(servers, key):
+    """With a key, a slow look-up is followed by a call for the key, and by another look-up."""
+    cluster = servers(1).up()
+    graph = shoal.import_graph(cluster.address, None, {"src": ["a"], "dst": ["b"]})
+    graph.write(src=["b"], dst=["c"], create_missing=True)
+    cluster.pause(0)
+    began = time.monotonic()
+    with pytest.raises((shoal.Unavailable, shoal.WriteInDoubt)):
+        graph.write(src=["a"], dst=["d"], create_missing=True, key=key, timeout=TIMEOUT)
+    # A deadline for each request would make it 9 seconds.
     assert time.monotonic() - began < 1.5 * TIMEOUT
 
 

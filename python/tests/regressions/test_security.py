@@ -514,7 +514,7 @@ ROUTES = {
     **dict.fromkeys(["Import/Offer", "Import/Upload", "Import/SetBookmarks"], ("admin", 4 * MIB)),
     **dict.fromkeys(["Import/Work", "Import/Fetch"], ("admin", 4 * MIB)),
     **dict.fromkeys(["Backup/Ask", "Backup/Lend", "Backup/Work"], ("admin", 4 * MIB)),
-    **dict.fromkeys(["Backup/ReadSpan", "Backup/ReadParts"], ("admin", 4 * MIB)),
+    **dict.fromkeys(["Backup/ReadSpan", "Backup/ReadParts", "Backup/GiveBack"], ("admin", 4 * MIB)),
     **dict.fromkeys(["Catalog/Raft", "Catalog/Feed", "Catalog/Ask"], ("server", 32 * MIB)),
     "Replicas/Ask": ("server", 256 * MIB),
 }

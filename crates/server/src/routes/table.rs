@@ -93,6 +93,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Backup/Lend", Admin, Bulk),
     route("/shoal.v1.Backup/ReadSpan", Admin, Bulk),
     route("/shoal.v1.Backup/ReadParts", Admin, Bulk),
+    route("/shoal.v1.Backup/GiveBack", Admin, Bulk),
     route("/shoal.v1.Catalog/Raft", Server, Bulk),
     route("/shoal.v1.Catalog/Feed", Server, Bulk),
     route("/shoal.v1.Catalog/Ask", Server, Bulk),
