@@ -57,6 +57,7 @@ Nothing that three alternating runs can show. Each was `benchmarks/one-machine/c
 - The second, at 5bcac936, was run by hand too. Tests failed on the refusal that was then taken back, on windows without a unit, on a test that needs a debug build, on a mistake in a new test, and on a new route that had no entry in the table of rights.
   A deadline's test slowed a Python function that writes no longer call. A test with a paused server replaced its case for writes.
   `test_putting_a_large_batch_together_does_not_outlast_the_deadline` took 0.6 s where 0.4 are allowed, beside all other tests, where CI gives it cores of its own. It passed when it was run again with less beside it.
+- The third, from a clean clone of d4f2a901, passed its lints and 3,528 tests, and failed one: the tests' list of frames lacked `KeepTurn`. That was added afterwards.
 
 ## Leads
 

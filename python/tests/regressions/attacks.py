@@ -199,6 +199,7 @@ class Reader:
         heads = {
             "Map": {1: {1: b"default"}},
             "Turn": {3: {1: {1: 5}}},
+            "KeepTurn": {440: {}},
             "EndTurn": {4: {1: {2: {}}}},
         }
         return encode(heads[request])
