@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_types::{NodeId, TableId};
 
-use crate::{Digest, Erasures, Layout, Receipt, Time};
+use crate::{Digest, ErasureOrder, Erasures, Layout, Receipt, Time};
 
 /// What a gateway tells the catalog about its erasures. These need `Level::OWNED_ERASURES`.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,6 +18,8 @@ pub enum Notice {
     Revive(TableId, Arc<Vec<NodeId>>),
     /// The [`Revival`]s up to this time have been seen to.
     Settled(Time),
+    /// A restore from disks has undone this erasure, but not that of its strings. The servers are to make it again.
+    Redo(ErasureOrder),
 }
 
 /// One gateway's work on an erasure.
@@ -49,7 +51,7 @@ pub struct Revival {
     pub ids: Arc<Vec<NodeId>>,
 }
 shoal_wire::oneof! {
-    Notice { 1: Own(1: a, 2: b), 2: Release(1: a, 2: b), 3: Revive(1: a, 2: b), 4: Settled(1: it) }
+    Notice { 1: Own(1: a, 2: b), 2: Release(1: a, 2: b), 3: Revive(1: a, 2: b), 4: Settled(1: it), 530: Redo(1: it) }
 }
 shoal_wire::message! {
     Owner { 1: run, 2: nonce }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
+use shoal_protocol::bookmarks::all_of;
 use shoal_protocol::limits::MAX_ERASED_IDS;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::version::Level;
@@ -11,7 +13,7 @@ use shoal_types::Epoch;
 use crate::control::Plan;
 use crate::options::Deadline;
 use crate::read::Wanted;
-use crate::{Call, Client};
+use crate::{Call, Client, Options};
 
 /// A server may be silent about an erasure for this long before another is asked.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -40,15 +42,86 @@ impl Client {
     /// node has are ignored. It returns once no running server's files hold anything that has been erased.
     pub fn erase(&self, node_type: &str, ids: &[i64], call: &Call) -> Result<Erasure, Error> {
         let deadline = self.deadline(call);
-        let erasure = self.hide(node_type, ids, call)?;
-        let proto::AwaitErasureReply { away, set_aside, .. } =
-            self.await_purge(erasure.epoch, deadline)?;
-        Ok(Erasure { away, set_aside, ..erasure })
+        let (mut erasure, heir) = self.hide_with_heir(node_type, ids, call)?;
+        let heir = heir.as_ref().map(|it| (&it.0, it.1));
+        for (client, epoch) in heir.into_iter().chain([(self, erasure.epoch)]) {
+            let reply = client.await_purge(epoch, deadline)?;
+            erasure.away = erasure.away.into_iter().chain(reply.away).unique().collect();
+            erasure.set_aside =
+                erasure.set_aside.into_iter().chain(reply.set_aside).unique().collect();
+        }
+        Ok(erasure)
     }
 
     /// As [`Client::erase`], but returns as soon as no read shows the nodes. The servers purge their files within a day.
     pub fn hide(&self, node_type: &str, ids: &[i64], call: &Call) -> Result<Erasure, Error> {
-        let (deadline, mut erasure) = (self.deadline(call), Erasure::default());
+        self.hide_with_heir(node_type, ids, call).map(|it| it.0)
+    }
+
+    /// A caller that connected before a swap means the graph that has the name now, too. If there is such an heir, this
+    /// also gives a client of it, and the epoch of the erasure there.
+    fn hide_with_heir(
+        &self,
+        node_type: &str,
+        ids: &[i64],
+        call: &Call,
+    ) -> Result<(Erasure, Option<(Self, Epoch)>), Error> {
+        let deadline = self.deadline(call);
+        let (mut erasure, is_swapped_out) = self.hide_here(node_type, ids, None, call)?;
+        let follow = || {
+            let heir = is_swapped_out.then(|| self.heir(deadline)).transpose()?.flatten();
+            let Some(heir) = heir else { return Ok(None) };
+            // A node that was erased there and created anew since the copy was made is not the one that this graph had.
+            let since = Some(Epoch::IMPORT);
+            Ok(Some((heir.hide_here(node_type, ids, since, &deadline.rest())?.0, heir)))
+        };
+        match follow() {
+            Ok(None) => Ok((erasure, None)),
+            Ok(Some((Erasure { epoch, found, spared, .. }, heir))) => {
+                erasure.found = erasure.found.max(found);
+                erasure.spared = erasure.spared.into_iter().chain(spared).unique().collect();
+                Ok((erasure, Some((heir, epoch))))
+            }
+            Err(error @ Error::Unavailable { .. }) => Err(Error::change_in_doubt(
+                format!(
+                    "the nodes are hidden in this graph, but not in the one that took its name: {error}"
+                ),
+                REMEDY,
+            )),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The graph that has this client's name, if that is another. It fails unless a swap has proved that one to be a copy.
+    fn heir(&self, deadline: Deadline) -> Result<Option<Self>, Error> {
+        let options =
+            Options { mark: None, min_epoch: None, cache_bytes: Some(0), ..self.options().clone() };
+        let heir = Self::connect_with(&self.addresses().join(","), options, &deadline.rest())?;
+        heir.confirm_name(&deadline.rest())?;
+        let own = self.cluster.schema.graph;
+        if heir.cluster.schema.graph == own {
+            return Ok(None);
+        } else if heir.bookmark(&all_of(own), &deadline.rest())?.is_empty() {
+            return Err(Error::InvalidArgument(format!(
+                "the nodes are hidden only in a graph that has been swapped out. {:?} is now the name of another, which is \
+                 not proved to be its copy and may still have them: connect again, and erase them there too",
+                self.options().graph
+            )));
+        }
+        Ok(Some(heir))
+    }
+
+    /// Hides nodes in this graph alone, and says whether that has been swapped out. It spares those that have been erased and
+    /// created anew `since` an epoch, or else since the call began.
+    fn hide_here(
+        &self,
+        node_type: &str,
+        ids: &[i64],
+        since: Option<Epoch>,
+        call: &Call,
+    ) -> Result<(Erasure, bool), Error> {
+        let (deadline, mut erasure, mut is_swapped_out) =
+            (self.deadline(call), Erasure::default(), false);
         if !self.has_level(Level::ERASURES, deadline) {
             let problem = "this cluster cannot erase nodes yet: finish upgrading its servers, and see `shoal status`";
             return Err(Error::InvalidArgument(problem.into()));
@@ -64,7 +137,8 @@ impl Client {
         let has_name =
             || self.has_its_name(&Call { timeout: Some(briefly().left()), ..*call }).ok();
         // Without an answer, the epoch that this client knows is from before the call too.
-        let (newest, had_name) = (self.cluster.resolve(None, briefly()).ok(), has_name());
+        let newest = since.or_else(|| self.cluster.resolve(None, briefly()).ok());
+        let had_name = has_name();
         let known = newest.unwrap_or_else(|| self.seen().max(self.last_erasure()));
         let request = |ids: &[i64], Epoch(known), room| proto::EraseRequest {
             r#type: node_type.into(),
@@ -104,6 +178,7 @@ impl Client {
             }
             erasure.epoch = erasure.epoch.max(Epoch(reply.epoch));
             erasure.found += reply.found;
+            is_swapped_out |= reply.is_swapped_out;
             erasure.spared.extend(reply.spared);
             self.advance_to(erasure.epoch);
         }
@@ -114,7 +189,7 @@ impl Client {
         // The reply brings the map that has the erasure, which this client's loaders and snapshots then heed at once.
         match self.reader_until(deadline).probe(Wanted::Newest(erasure.epoch)) {
             Err(error @ Error::Unavailable { .. }) => Err(Error::change_in_doubt(error, REMEDY)),
-            probed => probed.map(|_| erasure),
+            probed => probed.map(|_| (erasure, is_swapped_out)),
         }
     }
 

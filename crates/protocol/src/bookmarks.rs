@@ -51,6 +51,11 @@ pub const PARTIAL_INGEST: &str = "writes to graph of kin: partial ingest";
 /// Begins the names that [`overtaken`] gives.
 pub const OVERTAKEN_PREFIX: &str = "writes to graph of kin: overtaken ";
 
+/// Holds two times: the earliest with which another writer has made one late that is no feed, and the last clock at which one has.
+pub const LATE_WRITERS: &str = "writes to graph of kin: late writers";
+/// Holds the latest of the copies that this graph descends from in which a feed was [`overtaken`]: for each, its id and the earliest such time.
+pub const LATE_COPIES: &str = "writes to graph of kin: late copies";
+
 /// The first version of an ingest's bookmark whose digest covers `known_at`.
 pub const WHOLE_INGEST: u8 = 4;
 

@@ -44,6 +44,7 @@
 //! | 420 | the stores of backups, and restored lineages | 430 | whole records in proofs; removals and idle feeds |
 //! | 440 | admission and turns | 450 | room for what is ahead of the clock |
 //! | 460 | owners of erasures; strings within writes | 470 | listings and erased nodes in loaders |
+//! | 530 | erasures across swaps and restores; late writers; removals that outlast their nodes | | |
 
 use std::fmt;
 use std::sync::LazyLock;

@@ -12,6 +12,7 @@ import pytest
 
 import shoal
 from cluster import BIN, PATIENCE, eventually
+from copies import newest
 from test_budget import limited
 
 PAYS, USES = ("account", "pays", "merchant"), ("account", "uses", "device")
@@ -231,6 +232,35 @@ def test_an_erasure_that_is_sent_again_after_a_swap_says_so(servers):
     # On a crowded machine it may have begun only after the swap, and so in the new graph.
     has_erased = cluster.connect().num_nodes == 2
     assert has_erased or (caller.returncode != 0 and "swapped out during the call" in said)
+
+
+def test_a_connection_from_before_a_swap_erases_in_both_graphs(servers):
+    cluster, edges = servers(1).up(), {"src": ["ann", "bob", "cy", "di"], "dst": ["shop"] * 4}
+    old, new = imported(cluster, None, edges), copy_of(cluster)
+    cluster.must("swap", "default", "copy")
+
+    def payers():
+        graphs = [newest(cluster, name) for name in ("copy", "default")]
+        return [sorted(it.names(it.sample(["shop"], [-1]).n_id[1:])) for it in graphs]
+
+    # This connection's name has changed too, but its graph is in service.
+    new.erase(["bob"], wait=False)
+    new.write(src=["bob", "eve"], dst=["shop"] * 2, create_missing=True)
+    cluster.connect(graph="copy").erase(["cy"], wait=False)
+    assert payers() == [["ann", "bob", "di"], ["ann", "bob", "cy", "di", "eve"]]
+    erasure = old.erase(["ann", "bob", "eve"], timeout=PATIENCE)
+    assert (erasure.found, erasure.spared) == (2, ["bob"])
+    assert payers() == [["di"], ["bob", "cy", "di"]]
+
+
+def test_it_erases_nothing_in_a_graph_that_is_not_proved_to_be_a_copy(servers):
+    cluster, edges = servers(1).up(), {"src": [1, 2], "dst": [3, 3]}
+    old = imported(cluster, None, edges)
+    imported(cluster, None, edges, name="other")
+    cluster.must("swap", "--force", "default", "other")
+    with pytest.raises(shoal.InvalidArgument, match="hidden only in a graph that has been swapped"):
+        old.erase([1], wait=False)
+    assert [newest(cluster, name).num_nodes for name in ("other", "default")] == [2, 3]
 
 
 def test_a_purge_passes_over_stray_files_and_names_folders_that_are_set_aside(servers):

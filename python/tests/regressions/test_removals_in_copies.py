@@ -224,17 +224,15 @@ def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(servers: Ma
         raise SwappedError
 
 
-class SparedError(Exception):
-    """An edge stayed although its removal was acknowledged."""
-
-
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
-@pytest.mark.xfail(strict=True, raises=SparedError, reason="its partition has not seen the removal")
-def test_a_removal_takes_a_late_edge_that_creates_its_idle_node_anew(servers: Make) -> None:
-    cards = list(range(1, 17))
+@pytest.mark.parametrize("meanwhile", ["nothing", "restart", "another creates them"])
+def test_a_removal_takes_a_late_edge_that_creates_its_idle_node_anew(
+    servers: Make, meanwhile: str
+) -> None:
+    cluster, cards = servers(1).up(), list(range(1, 17))
     edges = {"src": cards, "dst": [it + 100 for it in cards], "ts": [0] * 16}
     rules: dict[str, Any] = {"time": "ts", "window": 50, "drop_idle": True, "partitions": 4}
-    graph = shoal.import_graph(servers(1).up().address, None, edges, max_jump=100, **rules)
+    graph = shoal.import_graph(cluster.address, None, edges, max_jump=100, **rules)
 
     def reverse(src: list[int], dst: list[int], known_at: int) -> int | None:
         removal = {"src": src, "dst": dst, "known_at": [known_at] * len(src)}
@@ -243,8 +241,14 @@ def test_a_removal_takes_a_late_edge_that_creates_its_idle_node_anew(servers: Ma
     graph.set_feeds(["payments", "reversals"], idle_after="1s")
     reverse(edges["src"], edges["dst"], 40)
     eventually(lambda: reverse([1], [1], 60) == 60)
+    if meanwhile == "restart":
+        cluster.stop(0)
+        graph = cluster.up().connect()
+    elif meanwhile == "another creates them":
+        ends: dict[str, Any] = {"src": edges["src"] + edges["dst"], "dst": [999] * 32}
+        graph.write(**ends, time=60, create_missing=True, bookmark=("reversals", "", ""))
     for card in reversed(cards):
         payment: dict[str, Any] = {"src": [card], "dst": [card + 100], "time": [30]}
         graph.write(**payment, create_missing=True, bookmark=("payments", "", ""))
-    if len(graph.sample(edges["src"] + edges["dst"], [-1]).time):
-        raise SparedError
+    others = int(meanwhile == "another creates them")
+    assert graph.degree(edges["src"] + edges["dst"]).tolist() == [others] * 32

@@ -1,6 +1,7 @@
 """String ids follow the rules of every write and read, whatever has become of them."""
 
 import json
+import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ import pytest
 
 import shoal
 from cluster import PATIENCE, eventually
+from restores import restore
 from servers import command
 from test_erasures import copy_of, imported
 
@@ -161,6 +163,38 @@ def test_a_copy_stores_no_erased_string_for_a_record_that_creates_nothing(server
     refusal = cluster.command("ingest", "--graph", "copy", "--name", "late", input=line).stderr
     assert f'no node "{JANE}"' in refusal
     assert holders(cluster, JANE.encode()) == []
+
+
+def test_grpc_refuses_to_remove_between_integers_that_no_string_has(servers, call):
+    cluster, edges = servers(1).up(), {"src": ["4001", "4001"], "dst": ["4002", "4003"]}
+    graph = imported(cluster, None, edges, string_ids=True)
+    with pytest.raises(grpc.RpcError, match="no string has the id 4001"):
+        call(cluster.address, "Write", key="digits", remove=[{"src": [4001], "dst": [4002]}])
+    ends = {"src": graph.ids_of(["4001"]).tolist(), "dst": graph.ids_of(["4002"]).tolist()}
+    first = call(cluster.address, "Write", key="integers", remove=[ends])
+    assert graph.snapshot(first.epoch).num_edges == 1
+    graph.erase(["4002"], wait=False)
+    assert place(call(cluster.address, "Write", key="integers", remove=[ends])) == place(first)
+
+
+def test_a_restore_from_disks_does_not_undo_half_an_erasure(servers):
+    cluster = servers(1).up()
+    graph = imported(cluster, None, {"src": [JANE, "bob"], "dst": ["shop"] * 2}, partitions=1)
+    graph.write(src=["bob"], dst=["shop"])
+    # Only the graph has had a write, and not its table of strings.
+    [folder] = [it.parent for it in cluster.data(0).glob("graphs/*/parts") if any(it.iterdir())]
+    cluster.stop(0)
+    shutil.copytree(folder, cluster.folder / "before")
+    cluster.up().connect().erase([JANE], wait=False)
+    cluster.kill(0)
+    shutil.rmtree(folder)
+    shutil.copytree(cluster.folder / "before", folder)
+    cluster.start(0)
+    assert restore(cluster)["default"] == 2
+    eventually(cluster.is_healthy)
+    graph = cluster.connect()
+    eventually(lambda: graph.num_nodes == 2)
+    assert graph.names(graph.sample(["shop"], [-1]).n_id) == ["shop", "bob"]
 
 
 def test_a_string_keeps_its_node_when_the_holder_of_its_hash_is_erased(servers):

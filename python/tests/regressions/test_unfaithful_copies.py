@@ -7,7 +7,7 @@ import pytest
 
 import shoal
 from cluster import eventually
-from copies import copy, refusal
+from copies import copy, export, load, refusal
 from servers import Servers
 
 
@@ -92,19 +92,49 @@ def test_a_feed_may_be_late_in_both_graphs_alike(one: Servers) -> None:
     one.must("swap", "default", "next")
 
 
-class SwapPassedError(Exception):
-    """A copy with another past was put into service."""
-
-
-@pytest.mark.xfail(strict=True, raises=SwapPassedError, reason="only feeds' lateness is noted")
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
-def test_a_feed_that_is_declared_after_the_export_must_not_be_late_either(one: Servers) -> None:
+@pytest.mark.parametrize("way", ["export", "backup"])
+def test_a_copy_of_a_copy_remembers_that_a_feed_was_late(one: Servers, way: str) -> None:
+    new = behind(one)
+    let_wires_go_idle(new, 20)
+    write(new, "wires", 10)
+    write(new, "wires", 20)
+    if way == "export":
+        load(one, *export(one, "next")[1], graph="third")
+    else:
+        one.must("backup", "--graph", "next", "--to", one.folder / "backup")
+        one.must("restore", "--from", one.folder / "backup", "--graph", "third")
+    assert "a copy in which a feed was late" in refusal(one, "swap", "default", "third")
+    # The graph that it was made from has the same past.
+    one.must("swap", "next", "third")
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+@pytest.mark.parametrize(
+    ("declared", "is_proved"), [("in the original", False), ("in both", True), ("in neither", True)]
+)
+def test_a_feed_that_is_declared_after_the_export_must_not_be_late_either(
+    one: Servers, declared: str, is_proved: bool
+) -> None:
     old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "t": [0]}, time="t")
     new = copy(one)
-    old.set_feeds(["cards", "wires"], idle_after="1h")
+    for graph in [old] * (declared != "in neither") + [new] * (declared == "in both"):
+        graph.set_feeds(["cards", "wires"], idle_after="1h")
     for graph in old, new:
         for feed, time in ("cards", 20), ("wires", 10), ("wires", 20):
             write(graph, feed, time)
-    new.set_feeds(["cards", "wires"], idle_after="1h")
-    if one.command("swap", "default", "next").returncode == 0:
-        raise SwapPassedError
+        graph.set_feeds(["cards", "wires"], idle_after="1h")
+    done = one.command("swap", "default", "next")
+    assert (done.returncode == 0, "was declared" in done.stderr) == (is_proved, not is_proved)
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_writer_that_is_no_feed_may_be_late(one: Servers) -> None:
+    new = behind(one)
+    for graph in one.connect(), new:
+        for time in [10, 20] if graph is new else []:
+            write(graph, "wires", time)
+        write(graph, "labels", 5)
+        # A consumer declares the feeds whenever it starts.
+        graph.set_feeds(["cards", "wires"], idle_after="1h")
+    one.must("swap", "default", "next")

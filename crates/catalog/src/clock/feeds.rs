@@ -29,14 +29,33 @@ pub(super) struct Feed {
     /// of the clock ran out, and it was given up.
     pub loading: Option<crate::Time>,
     pub is_given_up: bool,
+    /// It is `None` if the feed came with an export, or was declared before format level 3.
+    pub declared: Option<Declared>,
 }
-shoal_wire::message! { Feed { 1: reached, 2: active, 60: loading, 61: is_given_up, 200: had_grace, 220: passed } }
+shoal_wire::message! {
+    Feed { 1: reached, 2: active, 60: loading, 61: is_given_up, 200: had_grace, 220: passed, 1530: declared }
+}
+
+/// How a graph stood when a writer was declared as its feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Declared {
+    pub clock: Time,
+    /// In a copy, the [lateness](shoal_protocol::bookmarks::LATE_WRITERS) of the writers that were no feeds. This may have been one of them.
+    pub late_writers: Option<(Time, Time)>,
+}
+shoal_wire::message! { Declared { 1: clock, 2: late_writers } }
 
 impl Clock {
     /// Replaces the feeds. One that was declared before keeps the time that it has reached.
-    pub fn set_feeds(&mut self, names: &[String], idle_after: Duration, at: crate::Time) {
+    pub fn set_feeds(
+        &mut self,
+        (names, idle_after): (&[String], Duration),
+        declared: Option<Declared>,
+        at: crate::Time,
+    ) {
         self.end_replay();
-        let feed = |name| Feed { active: at, ..self.feeds.get(name).copied().unwrap_or_default() };
+        let new = Feed { declared, ..Feed::default() };
+        let feed = |name| Feed { active: at, ..self.feeds.get(name).copied().unwrap_or(new) };
         self.feeds = names.iter().map(|name| (name.clone(), feed(name))).collect();
         self.idle_after = idle_after;
         self.has_had_feeds |= !names.is_empty();
@@ -44,6 +63,19 @@ impl Clock {
 
     pub fn has_feeds(&self) -> bool {
         !self.feeds.is_empty()
+    }
+
+    /// Each feed's name, the time that it has reached, and how it was declared.
+    pub fn feeds(&self) -> impl Iterator<Item = (&str, Option<Time>, Option<Declared>)> {
+        self.feeds.iter().map(|(name, it)| (name.as_str(), it.reached, it.declared))
+    }
+
+    pub fn is_feed(&self, name: &str) -> bool {
+        self.feeds.contains_key(name)
+    }
+
+    pub fn declaration_of(&self, name: &str) -> Option<Declared> {
+        self.feeds.get(name)?.declared
     }
 
     pub fn keep_feeds_until(&mut self, until: crate::Time) {
@@ -100,7 +132,8 @@ impl Clock {
 
     pub(super) fn note_progress(&mut self, name: Option<&str>, to: Time, now: Moment) {
         self.hear_from(name, now, |feed| {
-            *feed = Feed { reached: feed.reached.max(Some(to)), active: now.at, ..Feed::default() };
+            let (reached, declared) = (feed.reached.max(Some(to)), feed.declared);
+            *feed = Feed { reached, active: now.at, declared, ..Feed::default() };
         });
     }
 

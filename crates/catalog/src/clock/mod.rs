@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use shoal_types::{Time, Timed, format_span, format_time};
 
+pub(crate) use self::feeds::Declared;
 use self::feeds::Feed;
 use self::floor::Floor;
 pub(crate) use self::noted::ClockNote;

@@ -118,6 +118,7 @@ impl Catalog {
 
     /// Takes an import that has just been committed to the epoch of a whole note.
     pub(super) fn resume(&mut self, note: Note) {
+        let original = note.schema().map(|it| it.graph);
         let Note {
             serial: _,
             epoch,
@@ -153,8 +154,9 @@ impl Catalog {
         (state.log.base, state.horizon, state.nodes, state.edges) = (epoch, horizon, nodes, edges);
         (self.position, self.clock) = (position, clock.map(|it| it.into_clock()));
         self.bookmarks = bookmarks.into_entries().collect();
+        original.into_iter().for_each(|it| self.inherit_lateness(it));
         self.register = Register::of_counts(rows.into_entries().map(|(_, count)| count));
-        self.keys.finish_restoring(prolonged_keys.into_entries(), state.now);
+        self.keys.finish_restoring(prolonged_keys.into_entries(), self.state.now);
     }
 
     /// Brings the notes up to date. Call it after every entry.

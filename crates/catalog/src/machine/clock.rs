@@ -48,8 +48,8 @@ impl Catalog {
     }
 
     pub(super) fn set_feeds(&mut self, names: &[String], idle_after: Duration) -> Verdict {
-        let now = self.state.now;
-        self.require_clock()?.set_feeds(names, idle_after, now);
+        let (now, declared) = (self.state.now, self.declaration());
+        self.require_clock()?.set_feeds((names, idle_after), declared, now);
         Ok(Outcome::Done)
     }
 

@@ -95,6 +95,12 @@ impl Catalog {
                 revivals.push(Revival { at: now, table, ids: ids.clone() });
             }
             Notice::Settled(through) => self.erasures().revivals.retain(|it| it.at > through),
+            Notice::Redo(ref order) if layout.is_erasing(order) => {}
+            Notice::Redo(ref order) => {
+                let erasures = self.erasures();
+                erasures.unfinished.push(order.clone());
+                erasures.stepped = now;
+            }
         }
         Ok(Outcome::Done)
     }

@@ -17,6 +17,7 @@ mod history;
 mod import;
 mod inheriting;
 mod late_changes;
+mod lateness;
 mod moves;
 mod pins;
 mod proof;

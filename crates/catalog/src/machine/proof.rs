@@ -9,15 +9,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_protocol::bookmarks::{
-    EXPORTED_ORIGIN, FEEDS_PREFIX, FILES_PREFIX, GIVEN_TIMES, LATEST_WRITER, NOT_YET_PASSED,
-    ORIGIN, OVERTAKEN_PREFIX, PARENT, PARTIAL_INGEST, Parent, REMOVAL_ORDER, WRITES_PREFIX, all_of,
-    digest_of_name, ingested_records, is_partial_ingest, overtaken, writes_of,
+    EXPORTED_ORIGIN, FEEDS_PREFIX, FILES_PREFIX, GIVEN_TIMES, LATE_COPIES, LATEST_WRITER,
+    NOT_YET_PASSED, ORIGIN, OVERTAKEN_PREFIX, PARENT, PARTIAL_INGEST, Parent, REMOVAL_ORDER,
+    WRITES_PREFIX, all_of, digest_of_name, ingested_records, is_partial_ingest, writes_of,
 };
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_protocol::version::Level;
-use shoal_types::{Epoch, GraphId, Schema, Time, mix};
+use shoal_types::{Epoch, GraphId, Schema, mix};
 
+use super::lateness::Lateness;
 use super::{Catalog, invalid};
 use crate::{Commit, Refusal};
 
@@ -32,8 +33,10 @@ enum Lack<'a> {
     Clock,
     /// It has not declared this feed.
     Feed(String),
-    /// It had records of this feed late, since the feed had been idle there.
-    Overtaken(String),
+    /// It may have had records of this feed late.
+    Late(String, Lateness),
+    /// The graph has an erasure between two steps, which would end only there.
+    Erasure,
     /// It lacks a type of node or a relation.
     Table,
     /// It does not know a column of times, or that times have a zone.
@@ -49,6 +52,8 @@ impl Catalog {
             all.remove(PARTIAL_INGEST);
             all.insert(EXPORTED_ORIGIN.into(), self.origin());
             all.insert(PARENT.into(), Parent(self.id(), self.state.mark()).encode());
+            let copies = Some(self.late_copies_with(self.id())).filter(|it| !it.is_empty());
+            all.extend(copies.map(|it| (LATE_COPIES.into(), it)));
             all.retain(|name, _| {
                 !name.starts_with(FEEDS_PREFIX) && !name.starts_with(OVERTAKEN_PREFIX)
             });
@@ -62,11 +67,11 @@ impl Catalog {
 
     /// Notes what a write of this `epoch` is about to do that its own bookmark does not show.
     pub(super) fn note_for_proofs(&mut self, commit: &Commit, epoch: Epoch) {
-        self.note_given_time(commit);
         if !self.state.layout.has(Level::WHOLE_RECORDS) {
-            return;
+            return self.note_given_time(commit);
         }
-        self.note_overtaken_feed(commit);
+        self.note_lateness(commit);
+        self.note_given_time(commit);
         let writer = commit.bookmark.as_ref().map_or(0, |it| digest_of_name(&it.name));
         // With feeds, a removal takes the same edges whichever writer is faster.
         let removals = if self.has_feeds() { 0 } else { commit.removals };
@@ -75,39 +80,6 @@ impl Catalog {
         if is_partial && self.clock.is_some() && commit.rows | commit.edges | commit.removals > 0 {
             self.bookmarks.set(PARTIAL_INGEST, epoch.0.to_le_bytes());
         }
-    }
-
-    /// Notes a write to a copy that is late because its feed had been idle. Its parent may have had it on time.
-    fn note_overtaken_feed(&mut self, commit: &Commit) {
-        let is_copy = !self.bookmarks.get(PARENT).is_empty();
-        let Some((feed, times)) = commit.feed().zip(commit.times).filter(|_| is_copy) else {
-            return;
-        };
-        let Some(clock) = &self.clock else { return };
-        let Some(passed) = clock.has_overtaken(feed, times.earliest) else { return };
-        // As far as the parent's clock had come without the feed, its records are late in both graphs alike.
-        let exported = self.state.schema().and_then(|it| Some(it.timed?.first_clock));
-        let [earliest, excused] = self.overtaking_of(feed).unwrap_or([Time::MAX, Time::MIN]);
-        let excused = excused.max(passed).max(exported.unwrap_or(Time::MIN));
-        let earliest = if excused < clock.now() { earliest.min(times.earliest) } else { earliest };
-        self.bookmarks.set(&overtaken(feed), [earliest, excused].map(Time::to_le_bytes).concat());
-    }
-
-    /// What the bookmark [`overtaken`] holds.
-    fn overtaking_of(&self, feed: &str) -> Option<[Time; 2]> {
-        let (&[earliest, excused], []) = self.bookmarks.get(&overtaken(feed)).as_chunks() else {
-            return None;
-        };
-        Some([earliest, excused].map(Time::from_le_bytes))
-    }
-
-    /// A feed that has been overtaken in a younger `heir`, at a time which it has reached here.
-    fn feed_overtaken_in(&self, heir: &Self) -> Option<String> {
-        let clock = self.clock.as_ref().filter(|_| self.begun < heir.begun)?;
-        let mut feeds = clock.status(self.state.now).feeds.into_iter();
-        let found = feeds
-            .find(|it| heir.overtaking_of(&it.name).is_some_and(|[at, _]| Some(at) <= it.reached));
-        found.map(|it| it.name)
     }
 
     /// A client that had connected before a type was added exports the graph without that type.
@@ -166,7 +138,7 @@ impl Catalog {
         }
     }
 
-    fn id(&self) -> GraphId {
+    pub(super) fn id(&self) -> GraphId {
         self.state.schema().map_or_else(GraphId::default, |schema| schema.graph)
     }
 
@@ -202,6 +174,9 @@ impl Catalog {
         let lack = match bookmark {
             _ if self.is_unwritten_child_of(heir) => None,
             _ if heir.origin() != self.origin() => Some(Lack::Origin),
+            _ if is_careful && !self.state.layout.unfinished_erasures().is_empty() => {
+                Some(Lack::Erasure)
+            }
             _ if heir.has_partial_ingest_beside(self) => Some(Lack::Partial),
             Some(_) if self.has_partial_ingest_beside(heir) => Some(Lack::Partial),
             Some(name) if count(heir, name) > count(self, name) => Some(Lack::Digest(name)),
@@ -209,7 +184,7 @@ impl Catalog {
             None if heir.has_forgotten_times_of(self) => Some(Lack::TimeColumns),
             None if is_careful && self.has_table_lacked_by(heir) => Some(Lack::Table),
             None => (self.feed_lacked_by(heir).map(Lack::Feed))
-                .or_else(|| self.feed_overtaken_in(heir).map(Lack::Overtaken)),
+                .or_else(|| self.feed_late_in(heir).map(|it| Lack::Late(it.0, it.1))),
         };
         lack.or((heir.clock_time() < self.clock_time()).then_some(Lack::Clock))
     }
@@ -318,7 +293,19 @@ impl Lack<'_> {
             Self::Feed(ref feed) => format!(
                 "{name:?} has the feed {feed:?}, which would be late in {heir:?}. Declare it there too"
             ),
-            Self::Overtaken(ref feed) => format!(
+            Self::Erasure => format!(
+                "{name:?} is still erasing some nodes, which {heir:?} would keep. Wait until that has ended, and import \
+                 a new export"
+            ),
+            Self::Late(ref feed, Lateness::Undeclared) => format!(
+                "records were late in {heir:?} before {feed:?} was declared as a feed there, which changes the past. \
+                 Import a new export, which has the feeds"
+            ),
+            Self::Late(_, Lateness::InEarlierCopy) => format!(
+                "{heir:?} comes from a copy in which a feed was late, which changes the past. Import a new export of \
+                 {name:?} itself, and keep all its feeds running"
+            ),
+            Self::Late(ref feed, Lateness::Idle) => format!(
                 "the feed {feed:?} was idle in {heir:?}, so its next records were late there, which changes the \
                  past. Import a new export, and keep all its feeds running"
             ),

@@ -7,7 +7,7 @@ use shoal_protocol::ServerId;
 use shoal_protocol::bookmarks::{EXPORTED_ORIGIN, ORIGIN};
 use shoal_protocol::limits::{COMPANION_PREFIX, MAX_GRAPHS};
 use shoal_types::names::NameTable;
-use shoal_types::{Epoch, GraphId};
+use shoal_types::{Epoch, GraphId, NodeId, TableId};
 
 use crate::rig::*;
 
@@ -389,4 +389,18 @@ fn a_graph_and_its_strings_count_as_one() {
             "{number}"
         );
     }
+}
+
+#[test]
+fn an_erasure_between_two_steps_stops_a_swap_and_a_drop() {
+    let mut cluster = Cluster::holding(&["a"]);
+    let (ids, contents) = (vec![NodeId(1)].into(), Digest::of(b""));
+    let order =
+        ErasureOrder { table: TableId::NODES, ids, are_named: false, key: "hub".into(), contents };
+    let erases = Some(ErasingStep { order: Some(order.into()), ..ErasingStep::default() });
+    let stored = Rig::imported(3, 3).stored(&[0], &[0, 1]);
+    cluster.command(1, Command::Commit(Commit { layout: u64::MAX, erases, ..stored })).unwrap();
+    let exported = cluster.export(1);
+    cluster.import_copy(exported);
+    assert!(!cluster.swaps("a", "b") && !cluster.drops("a"));
 }

@@ -194,6 +194,14 @@ impl Removed {
         self.pending.range(Pending::least(ends)..).take_while(move |it| it.ends == ends)
     }
 
+    /// Whether a removal from a node's list is pending at an epoch in which an idle feed is behind the clock.
+    pub fn is_kept_for(&self, node: NodeId, epoch: Epoch) -> bool {
+        let floor = self.floor_at(epoch);
+        let later = || self.pending.range(Pending::least((node, NodeId(i64::MIN)))..);
+        floor < Time::MAX
+            && later().take_while(|it| it.ends.0 == node).any(|it| it.known_at > floor)
+    }
+
     /// The removals that are pending at an epoch with this clock, in an order that all replicas share.
     pub fn pending_at(&self, epoch: Epoch, clock: Time) -> impl Iterator<Item = &Pending> {
         let reached = self.floor_at(epoch).min(clock);

@@ -416,6 +416,13 @@ impl View {
         let removed = self.lists().map(|it| &self.times().removed[it.table()]);
         removed.into_iter().flat_map(|it| it.pending_at(self.when.epoch, self.when.clock))
     }
+
+    /// Whether the graph drops idle nodes, and a removal from one of this node's lists is kept for an idle feed.
+    pub fn keeps_removal_of(&self, node: shoal_types::Node) -> bool {
+        let own = self.state.lists.iter().filter(|it| it.schema.relation().target == node.table);
+        let mut removed = own.filter_map(|it| self.state.times[it.of_type].removed.get(it.table()));
+        self.state.schema.drops_idle() && removed.any(|it| it.is_kept_for(node.id, self.when.epoch))
+    }
 }
 
 impl Gap<'_> {

@@ -96,12 +96,12 @@ impl Gateway {
         };
         let spared = BTreeSet::from_iter(rest.await.map_err(halfway)?.into_iter().map(|it| it.0.0));
         // A swap after the erasure needs an heir that has had it too. One before it has no such proof.
-        if state.layout.swapped_out_at.is_none()
-            && self.ports().state().layout.swapped_out_at.is_some()
-        {
+        let is_swapped_out = self.ports().state().layout.swapped_out_at.is_some();
+        if is_swapped_out && state.layout.swapped_out_at.is_none() {
             return Err(Error::swapped_while_erasing());
         }
-        Ok(EraseReply { epoch: epoch.0, found, spared: Vec::from_iter(spared), room: None })
+        let spared = Vec::from_iter(spared);
+        Ok(EraseReply { epoch: epoch.0, found, spared, room: None, is_swapped_out })
     }
 
     /// Those ids of an order that have been erased after an epoch, as far as this server has heard, and when first. Ascending.

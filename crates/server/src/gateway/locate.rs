@@ -51,6 +51,8 @@ pub(super) struct Missing {
     pub clock: Time,
     /// Whether its id may have been erased.
     pub was_erased: bool,
+    /// Whether its shard keeps a [removal](super::removals) of its edges for an idle feed.
+    pub has_removals: bool,
 }
 
 /// A node that exists.
@@ -138,8 +140,15 @@ impl Directory {
             || if with_activity { self.active_rounds.departure() } else { self.rounds.departure() };
         let (mut open, erased) =
             (by_shard(schema, ids), self.replicas.ports().state().layout.erased());
-        let mut handles =
-            vec![Err(Missing { epoch: at_least, clock: Time::MIN, was_erased: false }); ids.len()];
+        let mut handles = vec![
+            Err(Missing {
+                epoch: at_least,
+                clock: Time::MIN,
+                was_erased: false,
+                has_removals: false
+            });
+            ids.len()
+        ];
         let mut calls = FuturesUnordered::new();
         let mut patience = (*self.usual_wait.lock() * HEDGE_FACTOR).clamp(MIN_HEDGE, MAX_HEDGE);
         let work = ID_TIME * ids.len() as u32;
@@ -207,6 +216,7 @@ impl Directory {
                             epoch: answer.epoch,
                             clock,
                             was_erased: answer.erased.binary_search(&place).is_ok(),
+                            has_removals: answer.with_removals.binary_search(&place).is_ok(),
                         });
                     }
                     self.sizes.lock().hear(shard, answer.nodes);
@@ -339,7 +349,8 @@ mod tests {
     fn an_id_that_one_look_up_missed_is_missing_at_all_its_places() {
         let ids = [7, 8, 9, 7, 8, 9].map(|id| Node { table: TableId(0), id: NodeId(id) });
         let found = Ok(Found { handle: Handle(1), active: 0, exact_at: None });
-        let missing = Err(Missing { epoch: Epoch(3), clock: 0, was_erased: false });
+        let missing =
+            Err(Missing { epoch: Epoch(3), clock: 0, was_erased: false, has_removals: false });
         let mut answers = [found, missing, found, missing, found, found];
         agree(&ids, &mut answers);
         let missed_at = answers.map(|it| it.err().map(|it| it.epoch.0));

@@ -121,7 +121,7 @@ impl Choices {
             }
         }
         for (&id, home) in resolved.created.iter().zip(homes).take(GENERATION_NODES) {
-            if resolved.fading.contains_key(&id) {
+            if resolved.fading.contains_key(&id) || resolved.with_removals.contains(&id) {
                 self.young.insert(id, *home);
             } else {
                 let earlier = || self.old.get(&id).copied().unwrap_or(*home);
@@ -135,7 +135,7 @@ impl Choices {
 pub(super) fn place(
     schema: &Schema,
     write: &Write,
-    Resolved { found, created, hints, fading, .. }: &Resolved,
+    Resolved { found, created, hints, fading, with_removals, .. }: &Resolved,
     mut sizes: Vec<u64>,
 ) -> Vec<PartitionId> {
     if created.is_empty() {
@@ -165,7 +165,8 @@ pub(super) fn place(
         hint(node).is_none() && neighbors[node].iter().all(|&other| found[other].is_none())
     });
     let present_home = |id| fading.get(id).map(|node| owners.of(node.handle));
-    let mut chosen = Vec::from_iter(created.iter().map(present_home));
+    let of_removals = |id: &Node| with_removals.contains(id).then(|| owners.shard_of(id.id));
+    let mut chosen = Vec::from_iter(created.iter().map(|id| present_home(id).or(of_removals(id))));
     order.retain(|&node| chosen[node].is_none());
     for node in order {
         let partition_of = |&other: &usize| match found[other] {

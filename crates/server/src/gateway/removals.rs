@@ -5,6 +5,9 @@
 //!
 //! A removal that some feed has not reached, be it an idle one, also takes edges that are written later. If a slower feed may yet create the node
 //! that would list those, nobody knows its partition, and so every partition is told.
+//!
+//! While a feed is idle the clock goes on, and a node that was alive at its removal may be dropped before that feed's edge comes.
+//! So the partition that has the node's entry in the directory keeps the removal too, and if the node is created anew meanwhile, it is put there.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -45,6 +48,8 @@ pub(super) struct Ends {
     pub clock: Time,
     /// Nor is the time that any feed has reached.
     pub floor: Time,
+    /// Whether a node may be dropped while a removal of its edges is kept for an idle feed.
+    pub may_outlast_nodes: bool,
 }
 
 impl RemovalRun {
@@ -135,7 +140,9 @@ impl RemovalRun {
                 let home = home.filter(|_| is_ahead || handles.is_some());
                 let told =
                     if is_for_all { 0..parts.len() } else { home.map_or(0..0, |it| it..it + 1) };
-                for partition in told {
+                let shard =
+                    (is_ahead && ends.may_outlast_nodes).then(|| schema.shard_of(own.id).index());
+                for partition in told.clone().chain(shard.filter(|it| !told.contains(it))) {
                     parts[partition].lists[table].removals.push(Removal {
                         handles: handles.filter(|_| Some(partition) == home),
                         ends: (own.id, other.id),
@@ -167,9 +174,12 @@ impl Ends {
             known_at <= self.floor || self.found.get(id).is_some_and(stays)
         };
         let dated = runs.iter().flat_map(|run| run.ends().zip(run.known_at()));
-        let unsettled =
-            dated.flat_map(|(ends, &at)| ends.into_iter().filter(move |it| !is_settled(it, at)));
-        unsettled.count().saturating_mul(schema.partitions as usize)
+        let copies = |(id, known_at)| match is_settled(&id, known_at) {
+            true => usize::from(self.may_outlast_nodes && known_at > self.floor),
+            false => schema.partitions as usize,
+        };
+        let ends = dated.flat_map(|(ends, &at)| ends.map(|id| (id, at)));
+        ends.map(copies).fold(0, usize::saturating_add)
     }
 }
 
@@ -234,6 +244,7 @@ impl Gateway {
             state.log.clock_since(state.now.before(LATELY)).unwrap_or(Time::MIN).max(clock);
         let has_floor = state.layout.has(Level::WHOLE_RECORDS);
         ends.floor = if has_floor { state.log.floor() } else { ends.clock };
+        ends.may_outlast_nodes = has_floor && schema.drops_idle();
         ends.fading.extend(fading.keys());
         resolved.looked = looks.into_iter().min().unwrap_or(resolved.looked);
         resolved.fading.append(&mut fading);

@@ -129,6 +129,9 @@ impl Gateway {
             let erased = ids.iter().zip(&answers).filter(|it| it.1.is_err_and(|it| it.was_erased));
             return Err(Error::Erased { ids: erased.map(|it| it.0.id.0).collect() });
         }
+        let with_removals =
+            ids.iter().zip(&answers).filter(|it| it.1.is_err_and(|it| it.has_removals));
+        let with_removals = with_removals.map(|it| *it.0).collect();
         let mut found = Vec::with_capacity(ids.len());
         for (id, answer) in ids.iter().zip(answers) {
             let is_fading = fading.contains_key(id);
@@ -163,6 +166,7 @@ impl Gateway {
             active_since,
             fading,
             found,
+            with_removals,
             removed_ends,
             has_erased,
         };

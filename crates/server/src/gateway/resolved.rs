@@ -1,6 +1,6 @@
 //! The result of looking up a write's nodes, from which the write is placed, split and committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_types::{Epoch, Handle, Node, PartitionId, Time};
 
@@ -29,6 +29,8 @@ pub(super) struct Resolved {
     /// The writer may name a node whose partition a new node should share. This has that partition, for
     /// each node in `created` that has such a hint.
     pub hints: BTreeMap<Node, PartitionId>,
+    /// Those in `created` that must go to the partition of their shard, since that keeps [removals](super::removals) of their edges.
+    pub with_removals: BTreeSet<Node>,
     pub removed_ends: Ends,
     /// Whether any id without a node may have been erased.
     pub has_erased: bool,

@@ -34,6 +34,11 @@ impl Gateway {
         self.ports().state().schema().map_or(GraphId(0), |it| it.graph)
     }
 
+    /// Whether any of its graph's types has string ids, as far as this server has heard.
+    pub(crate) fn has_strings(&self) -> bool {
+        self.ports().state().schema().is_some_and(|it| it.names().is_some())
+    }
+
     pub(crate) fn names(&self) -> Result<Arc<Self>, Error> {
         let missing =
             || Error::unavailable("this server has not opened the graph's string ids: try another");

@@ -99,8 +99,10 @@ pub(crate) struct Located {
     pub nodes: u64,
     /// Those of the ids that were not found and have been erased, by their places, which are ascending.
     pub erased: Vec<u32>,
+    /// The same for those with a removal that the partition keeps for an idle feed, if the graph drops idle nodes.
+    pub with_removals: Vec<u32>,
 }
-shoal_wire::message! { Located { 1: epoch, 2: handles, 3: active_since, 4: nodes, 280: erased } }
+shoal_wire::message! { Located { 1: epoch, 2: handles, 3: active_since, 4: nodes, 280: erased, 530: with_removals } }
 
 /// As [`Locate`], and asks how close each node is to going idle.
 pub(crate) struct LocateActive(pub Locate);

@@ -400,8 +400,11 @@ fn locate_in(slot: &Slot, ids: &[Node]) -> Option<(Located, Activity)> {
     let is_erased =
         |&at: &u32| handles[at as usize].is_none() && view.has_erased_id(ids[at as usize].id);
     let erased = (0..ids.len() as u32).filter(is_erased).collect();
-    let located =
-        Located { epoch: view.epoch(), handles, active_since, erased, nodes: view.stored_nodes() };
+    let has_removals =
+        |&at: &u32| handles[at as usize].is_none() && view.keeps_removal_of(ids[at as usize]);
+    let with_removals = (0..ids.len() as u32).filter(has_removals).collect();
+    let (epoch, nodes) = (view.epoch(), view.stored_nodes());
+    let located = Located { epoch, handles, active_since, erased, with_removals, nodes };
     Some((located, Activity { clock: view.clock(), times }))
 }
 

@@ -6,15 +6,23 @@
 //! were only on disks that are lost, the graph goes on from before them: their commits are taken out of
 //! the log. And if the log places a partition on other servers than those that hold it, as it does when
 //! replicas have moved since the log ended, the placement is corrected.
+//!
+//! A graph may go back further than the table of its string ids. An erasure that only the table still has would leave nodes
+//! without their strings, so the new history begins by making it again.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_catalog::{Catalogs, ClusterId, Command, Entry, Order, Receipt, State, States};
+use shoal_catalog::{
+    Catalogs, ClusterId, Command, Entry, ErasureOrder, Notice, Order, Outcome, Receipt, State,
+    States, Verdict,
+};
 use shoal_protocol::history::{HistoryId, Lineage};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::RestoredGraph;
+use shoal_protocol::version::Level;
 use shoal_replication::{LogIndex, SavedLog};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
@@ -78,6 +86,8 @@ pub(super) struct Replay {
     made_by: BTreeMap<(GraphId, Epoch), LogIndex>,
     /// The orders that were refused, each as its entry and its place in it.
     refused: BTreeSet<(LogIndex, usize)>,
+    /// The erasures of nodes that have string ids, by their epochs.
+    named_erasures: BTreeMap<(GraphId, Epoch), ErasureOrder>,
 }
 
 impl Replay {
@@ -89,14 +99,23 @@ impl Replay {
         };
         let (before, mut made_by, mut refused) =
             (newest(&catalogs), BTreeMap::new(), BTreeSet::new());
+        let mut named_erasures = BTreeMap::new();
         for (index, entry) in log.commands() {
-            let verdicts = catalogs.apply(decode(index, entry)?).into_iter().enumerate();
+            let entry = decode(index, entry)?;
+            let erasures = Vec::from_iter(entry.commands.iter().map(named_erasure));
+            let verdicts = catalogs.apply(entry);
+            let committed = |(erasure, verdict): (Option<_>, &Verdict)| match (erasure?, verdict) {
+                ((graph, order), Ok(Outcome::Committed(ack))) => Some(((graph, ack.epoch), order)),
+                _ => None,
+            };
+            named_erasures.extend(erasures.into_iter().zip(&verdicts).filter_map(committed));
+            let verdicts = verdicts.into_iter().enumerate();
             refused.extend(verdicts.filter(|(_, it)| it.is_err()).map(|(at, _)| (index, at)));
             for &epoch in newest(&catalogs).difference(&before) {
                 made_by.entry(epoch).or_insert(index);
             }
         }
-        Ok(Self { catalogs, made_by, refused })
+        Ok(Self { catalogs, made_by, refused, named_erasures })
     }
 
     pub fn states(&self) -> States {
@@ -109,6 +128,31 @@ impl Replay {
         let made = self.made_by.range((graph, first)..=(graph, Epoch(u64::MAX)));
         made.map(|(&(_, epoch), &index)| (Epoch(epoch.0 - 1), index))
     }
+
+    /// The erasures that the graph of this `name` lacks in the restored `states`, and that are earlier than the last in
+    /// its table of string ids there.
+    fn half_undone(&self, name: &str, states: &States) -> Option<Vec<ErasureOrder>> {
+        let names = &states.root.layout.names;
+        let (&graph, &table) = (names.get(name)?, names.get(&format!("{COMPANION_PREFIX}{name}"))?);
+        let last = self.made_by.get(&(table, states.graphs[&table].layout.erased()))?;
+        let undone = (graph, states.graphs[&graph].newest().next())..=(graph, Epoch(u64::MAX));
+        let is_earlier = |at| self.made_by.get(at).is_some_and(|it| it < last);
+        let undone = self.named_erasures.range(undone).filter(|it| is_earlier(it.0));
+        Some(undone.map(|it| it.1.clone()).collect())
+    }
+}
+
+/// What an order erases, if it is the last step of erasing nodes that have string ids.
+fn named_erasure(order: &Order) -> Option<(GraphId, ErasureOrder)> {
+    let Order::Command(Some(graph), command) = order else { return None };
+    let Command::Settle(commit, listing) = &**command else { return None };
+    commit.erases.as_ref().filter(|it| it.is_last && it.are_named)?;
+    let (table, ids) = (listing.nodes.first()?.table, listing.nodes.iter().map(|it| it.id));
+    let (key, contents) = (format!("\0redone erasure {:?}", commit.write), commit.contents);
+    Some((
+        *graph,
+        ErasureOrder { table, ids: Arc::new(ids.collect()), are_named: true, key, contents },
+    ))
 }
 
 fn decode(index: LogIndex, entry: &[u8]) -> Result<Entry<Order>, String> {
@@ -144,6 +188,11 @@ impl Choice {
         let (states, mut graphs) = (sequel.catalogs.states(), Vec::new());
         for (name, id) in &states.root.layout.names {
             let state = &states.graphs[id];
+            let has_level = state.layout.has(Level::OWNED_ERASURES);
+            for order in whole.half_undone(name, &states).filter(|_| has_level).unwrap_or_default()
+            {
+                sequel.add(Some(*id), vec![Command::Erasing(Notice::Redo(order))]);
+            }
             let supply = Supply::of(state, found);
             let is_unusable = |partition: &PartitionId| !sequel.place(&supply, *partition);
             if state.newest() >= Epoch::IMPORT {

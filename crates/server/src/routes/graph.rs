@@ -63,9 +63,9 @@ impl Graph for Server {
         let edges = write.counts().0 + write.src_names.len();
         let edges = edges + write.edges.iter().map(|it| it.src_names.len()).sum::<usize>();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
-        let answer = match write.strings() {
-            0 => serving.write(write, call).await,
-            _ => Box::pin(self.write_with_strings((graph, &serving), write, call)).await,
+        let answer = match super::strings::needs_strings(&write, &serving) {
+            false => serving.write(write, call).await,
+            true => Box::pin(self.write_with_strings((graph, &serving), write, call)).await,
         };
         METERS.wrote(&answer, edges, began.elapsed());
         let mut reply = Response::new(answer?);

@@ -16,6 +16,19 @@ use crate::server::Server;
 /// The most string ids in a write, and the memory that each takes while it is looked up.
 const MOST_STRINGS: usize = 250_000;
 const STRING_BYTES: usize = 1 << 10;
+/// The same memory for an integer whose string is looked up.
+const INTEGER_BYTES: usize = 1 << 8;
+
+/// Whether a write has strings, or removes edges between integers that must be those of strings. Any other integer that has no
+/// string is refused as an unknown node.
+pub(super) fn needs_strings(write: &WriteRequest, hosted: &Hosted) -> bool {
+    write.strings() > 0 || (unchecked_ends(write) > 0 && hosted.gateway.has_strings())
+}
+
+fn unchecked_ends(write: &WriteRequest) -> usize {
+    let ends = write.remove.iter().map(|it| it.src.len() + it.dst.len());
+    if write.ids_have_names { 0 } else { ends.sum() }
+}
 
 /// One such write.
 struct Named<'a> {
@@ -23,7 +36,8 @@ struct Named<'a> {
     graph: GraphId,
     hosted: &'a Hosted,
     call: Call,
-    strings: usize,
+    /// The memory that its look-up takes.
+    bytes: usize,
 }
 
 impl Carrier for Named<'_> {
@@ -43,7 +57,7 @@ impl Carrier for Named<'_> {
         work: impl Fn(&Client, &shoal_client::Call) -> Result<T, Error> + Send + Sync + 'static,
     ) -> Result<T, Error> {
         let (priority, deadline) = (self.call.priority, Instant::now() + within);
-        let terms = Terms { priority, deadline, bytes: self.strings * STRING_BYTES, reply: None };
+        let terms = Terms { priority, deadline, bytes: self.bytes, reply: None };
         self.server.started()?.samplers.read((&self.server.address, self.graph), terms, work).await
     }
 
@@ -65,7 +79,8 @@ impl Server {
                 "a write of {strings} string ids is over the limit of {MOST_STRINGS}: split it"
             )));
         }
-        let carrier = Named { server: self, graph, hosted, call, strings };
+        let bytes = strings * STRING_BYTES + unchecked_ends(&write) * INTEGER_BYTES;
+        let carrier = Named { server: self, graph, hosted, call, bytes };
         tokio::select! {
             biased;
             answer = write_with_strings(&carrier, write) => answer,
