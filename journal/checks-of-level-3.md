@@ -63,9 +63,8 @@ Nothing that three alternating runs can show. Each was `benchmarks/one-machine/c
 
 - With a backup following and faults, nine servers of e7b97da6 stayed unhealthy for over 60 s with a purge undone, in two runs of two. With the fixes, one purge took over 90 s, and one partition's files differed four times.
 - After one server was killed, 28 of 856 reads of 64 threads were refused as overloaded, where e7b97da6 refused none. That was one noisy run.
-- The horizon of an added relation differed from the recorder's model, before and after the fixes.
+- The horizon of an added relation differed from the recorder's model. The model was wrong: in its record, the relation began with the graph's horizon, which a shorter window had moved on before. A horizon never goes back.
 - At 600 MiB, feeds were refused for memory after a few writes. One very large write of a feed that leads can still fill a server.
-- A copy of a copy forgets that a feed was late in the first. An erasure that is stuck between steps does not stop an export and a swap. A restore from disks may undo an erasure in the graph and not in its strings.
-- A connection from before a swap erases only in the retired graph. A writer that stalls for 10 s and dies can leave an erased string.
-- Loaders with `rank=` of all live nodes keep places for nodes that were erased before the job, and so can give empty batches.
-- gRPC may not refuse integers as the ends of a removal in a graph with string ids.
+- A writer that stalls for 10 s and dies can leave an erased string.
+- Six more were real, and are fixed: [a copy of a copy](bugs/copy_of_a_copy_forgets_a_late_feed.md), [an erasure between steps](bugs/swap_passes_while_an_erasure_is_between_steps.md), [a restore from disks](bugs/restore_from_disks_undoes_half_an_erasure.md),
+  [a connection from before a swap](bugs/connection_from_before_a_swap_erases_only_in_the_retired_graph.md), [empty batches](bugs/rank_gets_empty_batches_after_erasures.md) and [gRPC's integers](bugs/grpc_removal_takes_integers_that_no_string_has.md).

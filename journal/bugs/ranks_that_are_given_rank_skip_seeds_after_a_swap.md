@@ -12,6 +12,6 @@
 
 **What remains.** A swap goes unnoticed if one rank has begun its first loop before another connects, as when a single rank is restarted. No rank knows when the others connected. `history=` rules it out.
 
-**Test.** `regressions/test_loaders_and_erasures.py`: `test_ranks_that_are_given_rank_raise_after_a_swap_unless_they_name_a_history`.
+**Test.** `regressions/test_loaders_and_erasures.py`: `test_ranks_that_are_given_rank_raise_after_a_swap_unless_they_name_a_history`. `test_a_rank_that_connects_after_a_swap_does_not_join_running_ones` shows what remains, and is an expected failure.
 
 **Cost.** One request for each such loader. If the catalog has no majority, that takes a quarter of the timeout, up to five seconds, and the loader goes on unchecked.

@@ -1,6 +1,6 @@
-# A swap passes a copy in which a reversal tied the other way
+# A swap passed a copy in which a reversal tied the other way
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -8,8 +8,16 @@
 
 **Cause.** A tie goes by the order of commits, which the proof digests only without feeds.
 
-**Fix.** None was tried. Letting a removal take another feed's edges of its own time would end the dependence.
+**Fix.** Before a swap or a drop, the replicas of both graphs name the nodes that have lost an edge at the very time at which it became known. They then count what each of those has lost since the export. The heir must have lost at least as many edges, and no more before the old graph's floor.
 
-**Test.** `test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way`, a strict xfail.
+| other option (reasoned about) | why not |
+| --- | --- |
+| A removal takes another feed's edges of its own time | It would end the dependence, but changes the rule: another feed's correction of the same day would be lost. |
+| Digest the order of commits, as without feeds | Feeds that catch up are always in another order, so every renewal would be refused. |
+| One digest of all ties in each graph | The heir is usually ahead, and with days as times most ties are of the present day. |
 
-**Cost.** None.
+**What remains.** At the floor or after it, a copy may lack an edge that the original kept by a tie. A removal that named it was acknowledged in both. At most about 32,000 nodes of each graph are compared in a relation.
+
+**Test.** `regressions/test_removals_in_copies.py`: `test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way`, and the test after it.
+
+**Cost.** With feeds and removals, a swap or a drop without `--force` goes through the holes of both graphs, and needs a replica of every partition. That was not timed. It needs format level 3.

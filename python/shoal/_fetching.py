@@ -177,7 +177,7 @@ class Fetcher:
 
     def take(self, queue: _native.Loader, step: Step, request: Request) -> tuple[Loaded, _lag.Read]:
         """The next batch of `queue`, for which `ask` returned `request`, and how fresh it is."""
-        inputs, erased = self._inputs, set[int]()
+        inputs, erased, is_padding = self._inputs, set[int](), False
         for attempt in itertools.count(1):
             # A state with a newer epoch may have been loaded since the queue was made.
             queue.advance_to(self.min_epoch)
@@ -195,8 +195,11 @@ class Fetcher:
                     erased.update(error.ids)
             queue = self.new_queue()
             queue.advance_to(live_graph(inputs.graph)._client.seen())
-            request = self.ask(queue, step._replace(positions=known))
-            request = replace(request, skipped=len(step.positions) - len(known))
+            skipped = len(step.positions) - (0 if is_padding else len(known))
+            if len(known) == 0:
+                known = inputs.padding()
+                is_padding = len(known) > 0
+            request = replace(self.ask(queue, step._replace(positions=known)), skipped=skipped)
         fields["erased"] += max(len(erased), request.erased)
         read = _lag.Read.of(fields["epoch"], fields["lag"])
         self.min_epoch = max(self.min_epoch, read.epoch)
@@ -210,7 +213,7 @@ class Fetcher:
         scale = 1.0 if step.weight is None else step.weight * len(request.positions)
         # The padding is the step's last input, which may have been left out as unknown.
         has_padding = step.padding and step.positions[-1] in request.positions[-1:]
-        padding = step.padding if has_padding else 0
+        padding, scale = (1, 0.0) if is_padding else (step.padding if has_padding else 0, scale)
         return inputs.assemble(fields | {"padding": padding, "loss_scale": scale}, request), read
 
 

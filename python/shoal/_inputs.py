@@ -19,6 +19,9 @@ from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
 from .results import Loaded, LoaderBatch, TypedLoaderBatch, batch_of
 
+# How many inputs are looked up at a time, in the search for one that exists.
+PADDING_SEARCH = 4096
+
 
 @dataclass(frozen=True)
 class Request:
@@ -83,6 +86,8 @@ class Nodes:
             self.check_labels(self._labels.shape)
         # Seeds cannot be listed anew if the script has given something for each by its position.
         self.may_list_again = self.are_listed and labels is None and self.has_one_time()
+        self.has_peers = False  # Whether other ranks take a step whenever this one does.
+        self._stand_in = 0  # Where the last search for padding ended.
 
     def __len__(self) -> int:
         return len(self.seeds)
@@ -161,6 +166,19 @@ class Nodes:
         # A node that is newer than its seed's time is still an error.
         exists = _seeds.exist(self.nodes, self.seeds[request.positions], None, self._timeout)
         return None if exists.all() else request.positions[exists]
+
+    def padding(self) -> Ids:
+        """One input for a step that has lost all of its own, if its ranks must not fall out of step.
+
+        An empty batch would give a loss of NaN, and their gradients would carry that to all.
+        """
+        count = len(self) if self.has_peers and self.are_listed else 0
+        for first in range(self._stand_in, self._stand_in + count, PADDING_SEARCH):
+            positions = np.arange(first, first + min(count, PADDING_SEARCH)) % count
+            if len(known := self.keep_known(self.request(positions, 0))):
+                self._stand_in = int(known[0])
+                return known[:1]
+        return np.empty(0, np.int64)
 
     def keep_known(self, request: Request) -> Ids:
         """The inputs of a request whose nodes exist."""

@@ -141,7 +141,7 @@ class Plan:
     def join(self, job: Job) -> None:
         """Says which ranks use the loader. A sampler's own split among them is not split again."""
         self.job = job._replace(shares_inputs=False) if _seeds.splits(self.sampler) else job
-        self.course.has_peers = job.world_size > 1
+        self.course.has_peers = self.inputs.has_peers = job.world_size > 1
 
     @property
     def is_shared(self) -> bool:

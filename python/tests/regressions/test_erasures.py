@@ -234,6 +234,7 @@ def test_an_erasure_that_is_sent_again_after_a_swap_says_so(servers):
     assert has_erased or (caller.returncode != 0 and "swapped out during the call" in said)
 
 
+@pytest.mark.filterwarnings("ignore::shoal.LagWarning")
 def test_a_connection_from_before_a_swap_erases_in_both_graphs(servers):
     cluster, edges = servers(1).up(), {"src": ["ann", "bob", "cy", "di"], "dst": ["shop"] * 4}
     old, new = imported(cluster, None, edges), copy_of(cluster)
@@ -369,6 +370,37 @@ def test_no_list_says_which_erased_node_had_which_link(servers, how):
     with ThreadPoolExecutor() as pool:
         first, second = pool.map(lists_after_erasing, [[1, 2], [2, 1]])
     assert first == second != []
+
+
+def test_the_link_of_a_node_that_was_imported_with_a_time_goes_with_the_last_epoch_that_had_it(
+    servers,
+):
+    def erase(devices):
+        cluster = servers(1, "--retention", "1s").up()
+        accounts = {"id": [1, 2, 3, 8, 9], "t": [0, 0, 0, 4, 5]}
+        edges = {PAYS: {"src": [1, 2, 3] * 4, "dst": [1] * 12, "t": [6] * 12}}
+        edges[USES] = {"src": [8, 9, 3, 3], "dst": [*devices, 1, 2]}
+        options = {"time": "t", "partitions": 1, "partitioner": "hash"}
+        graph = imported(cluster, {"account": accounts}, edges, **options)
+        pin = graph.snapshot().pin("before")
+        graph.erase(("account", [8, 9]), timeout=PATIENCE)
+        replay = pin.sample(("device", [1]), {USES: [-1]}, input_time=3)
+        assert replay["account"].n_id.tolist() == [3]
+        graph.unpin("before")
+        return cluster
+
+    def lists(cluster):
+        files = cluster.data(0).glob("graphs/*/replicas/*/[0-9]*/neighbors.*")
+        with suppress(FileNotFoundError):
+            return {it.name: it.read_bytes() for it in files}
+
+    def are_alike():
+        first, second = map(lists, clusters)
+        return first and second and sorted(first.values()) == sorted(second.values())
+
+    with ThreadPoolExecutor() as pool:
+        clusters = list(pool.map(erase, [[1, 2], [2, 1]]))
+    eventually(are_alike)
 
 
 def test_an_idle_nodes_edge_goes_although_a_pin_has_its_time(servers):

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import uuid
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -13,7 +14,7 @@ from torch_geometric.loader import LinkLoader, NodeLoader
 from torch_geometric.nn import GraphSAGE
 
 import shoal
-from cluster import BIN, PATIENCE, Cluster, run
+from cluster import BIN, PATIENCE, Cluster, eventually, run
 from shoal.torch import (
     FeatureStore,
     GraphStore,
@@ -174,6 +175,57 @@ def test_ranks_that_start_around_an_erasure_and_a_new_node_are_refused(upload):
     graph.write(ids=[1000], x=[[1.0]])
     with pytest.raises(shoal.InvalidArgument, match="nodes change"):
         shoal.Loader(graph, [2], rank=1, world_size=2)
+
+
+@pytest.mark.parametrize("is_before", [True, False])
+def test_a_rank_gets_padding_in_place_of_an_empty_batch(upload, is_before):
+    graph, gone = upload(), IDS[:30]
+    if is_before:
+        erase(graph, *gone)
+    loaders = [NeighborLoader(graph, [2], batch_size=5, rank=it, world_size=2) for it in (0, 1)]
+    if not is_before:
+        erase(graph, *gone)
+    batches = [batch for loader in loaders for batch in loader]
+    assert len(batches) == COUNT // 5
+    seeds = [it.n_id[: it.batch_size - it.padding].tolist() for it in batches]
+    assert sorted(itertools.chain(*seeds)) == IDS[30:].tolist()
+    padded = {(it.batch_size, it.padding, it.loss_scale, it.skipped) for it in batches[:3]}
+    assert padded == {(1, 1, 0, 5)}
+
+
+class UnnoticedError(Exception):
+    """A loader has gone on with what it should have refused."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnnoticedError, reason="no rank knows when others connected")
+def test_a_rank_that_connects_after_a_swap_does_not_join_running_ones(address):
+    with Graphs(address) as graphs:
+        early, _ = graphs.upload(), graphs.upload(partitions=2)
+        running = iter(NeighborLoader(early, [2], IDS, batch_size=10, rank=0, world_size=2))
+        next(running)
+        graphs.command("swap", *graphs.names, "--force")
+        late = shoal.connect(address, PATIENCE, graph=graphs.names[0])
+        with suppress(shoal.OtherHistory):
+            list(zip(running, NeighborLoader(late, [2], IDS, rank=1, world_size=2), strict=False))
+            raise UnnoticedError
+
+
+@pytest.mark.xfail(strict=True, raises=UnnoticedError, reason="no code of Shoal's hands it over")
+def test_the_workers_of_any_data_loader_hand_over_no_erased_node(upload, tmp_path):
+    graph = upload()
+    pin = graph.snapshot("run")
+
+    def collate(steps):
+        nodes = pin.sample([21], [-1]).n_id.tolist()
+        (tmp_path / str(steps[0])).touch()
+        return nodes
+
+    batches = iter(torch.utils.data.DataLoader([0], num_workers=1, collate_fn=collate))
+    eventually((tmp_path / "0").exists)
+    erase(graph, 20)
+    with suppress(shoal.Erased):
+        if any(20 in it for it in list(batches)):
+            raise UnnoticedError
 
 
 def test_ranks_that_are_given_rank_raise_after_a_swap_unless_they_name_a_history(address):

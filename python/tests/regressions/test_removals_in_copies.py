@@ -201,27 +201,45 @@ def test_a_feed_that_was_idle_goes_on_however_far_the_clock_has_gone(servers: Ma
     assert [write("stopped", 106).late, write("unstarted", 101).late] == [1, 1]
 
 
-class SwappedError(Exception):
-    """A copy with other edges went into service."""
+@pytest.mark.parametrize("is_past", [False, True], ids=["at the clock", "before the clock"])
+@pytest.mark.parametrize("orders", ["pr rp", "rp pr", "pr pr", "rp rp"])
+def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(
+    servers: Make, orders: str, is_past: bool
+) -> None:
+    cluster = servers(1).up()
+    three_payments(cluster)
+    newest(cluster).set_feeds(["payments", "chargebacks"], idle_after="1h")
+    copy(cluster, "--partitions", 2)
+    payments = [{"src": 1, "dst": 3, "ts": 5}, {"src": 1, "dst": 2, "ts": 9}]
+    feeds = {
+        "p": ("payments", payments),
+        "r": ("chargebacks", [chargeback(3, 5), chargeback(1, 9)]),
+    }
+    for graph, order in zip(["default", "next"], orders.split(), strict=True):
+        for name, records in (feeds[it] for it in order):
+            ingest(cluster, graph, name, *records[: 1 + is_past])
+    # At the clock, a copy that is ahead may have lost more edges.
+    if orders == "pr rp" or (orders == "rp pr" and is_past):
+        assert "not removed the same edges" in refusal(cluster, "swap", "default", "next")
+        assert "not removed the same edges" in refusal(cluster, "drop", "default")
+    else:
+        cluster.must("swap", "default", "next")
 
 
-@pytest.mark.xfail(strict=True, raises=SwappedError, reason="a tie goes by the order of commits")
-def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(servers: Make) -> None:
+def test_a_copy_may_be_ahead_with_ties_and_erasures(servers: Make) -> None:
     cluster = servers(1).up()
     three_payments(cluster)
     newest(cluster).set_feeds(["payments", "chargebacks"], idle_after="1h")
     copy(cluster)
-    records = {
-        "payments": [{"src": 1, "dst": 3, "ts": 5}, {"src": 1, "dst": 2, "ts": 9}],
-        "chargebacks": [chargeback(3, 5), chargeback(1, 9)],
-    }
-    for graph, order in ("default", 1), ("next", -1):
-        for feed in list(records)[::order]:
-            ingest(cluster, graph, feed, *records[feed])
-    before = sorted(newest(cluster).sample([1], [-1]).time.tolist())
-    cluster.command("swap", "default", "next")
-    if sorted(newest(cluster).sample([1], [-1]).time.tolist()) != before:
-        raise SwappedError
+    days = [(3, 5), (2, 6), (2, 7)]
+    for graph, count in ("default", 2), ("next", 3):
+        ingest(
+            cluster, graph, "payments", *[{"src": 1, "dst": a, "ts": b} for a, b in days[:count]]
+        )
+        ingest(cluster, graph, "chargebacks", *[chargeback(*it) for it in days[:count]])
+    newest(cluster, "next").set_feeds(["payments", "chargebacks"], idle_after="1s")
+    assert newest(cluster, "next").erase([3], wait=False).found == 1
+    cluster.must("swap", "default", "next")
 
 
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")

@@ -172,7 +172,7 @@ def test_grpc_refuses_to_remove_between_integers_that_no_string_has(servers, cal
         call(cluster.address, "Write", key="digits", remove=[{"src": [4001], "dst": [4002]}])
     ends = {"src": graph.ids_of(["4001"]).tolist(), "dst": graph.ids_of(["4002"]).tolist()}
     first = call(cluster.address, "Write", key="integers", remove=[ends])
-    assert graph.snapshot(first.epoch).num_edges == 1
+    assert graph.snapshot(first.epoch).degree(["4001"]).tolist() == [1]
     graph.erase(["4002"], wait=False)
     assert place(call(cluster.address, "Write", key="integers", remove=[ends])) == place(first)
 

@@ -82,8 +82,10 @@ pub struct Conditions {
     pub histories: BTreeMap<String, HistoryId>,
     /// Whether to go ahead although writes or pins may be lost.
     pub force: bool,
+    /// Pairs of a graph and another whose replicas have not shown that it has lost the same edges to removals.
+    pub unlike: Vec<(GraphId, GraphId)>,
 }
-shoal_wire::message! { Conditions { 1: histories, 2: force } }
+shoal_wire::message! { Conditions { 1: histories, 2: force, 1530: unlike } }
 
 impl Order {
     /// A command that needs no graph.
@@ -438,7 +440,7 @@ impl Catalogs {
             let may_be_retired = graph.is_swapped_out || !graph.state.layout.uses(13);
             let serves =
                 |it: &Catalog| it.require_graph().is_ok() && (may_be_retired || !it.is_swapped_out);
-            graph.require_heir(name, others.filter(|(_, it)| serves(it)))?;
+            graph.require_heir(name, others.filter(|(_, it)| serves(it)), &conditions.unlike)?;
         }
         if let Some(owner) = name.strip_prefix(COMPANION_PREFIX)
             && self.named(owner).is_ok_and(|graph| name_table(graph).is_some())
@@ -484,10 +486,10 @@ impl Catalogs {
                      use first. If that is {live:?}, add --force"
                 ));
             }
-            old.require_heir(live, [(next.as_str(), new)])?;
+            old.require_heir(live, [(next.as_str(), new)], &conditions.unlike)?;
             let parent = Parent::decode(new.bookmarks.get(PARENT)).map(|it| it.0);
             if is_in_doubt && parent != Some(self.id_of(live)?) {
-                new.require_heir(next, [(live.as_str(), old)])?;
+                new.require_heir(next, [(live.as_str(), old)], &conditions.unlike)?;
             }
             if old.state.layout.uses(13) {
                 let ((name, value), id) = (old.bequest(), self.id_of(next)?);

@@ -37,6 +37,8 @@ enum Lack<'a> {
     Late(String, Lateness),
     /// The graph has an erasure between two steps, which would end only there.
     Erasure,
+    /// It is not shown to have lost the same edges to removals of their own time.
+    Ties,
     /// It lacks a type of node or a relation.
     Table,
     /// It does not know a column of times, or that times have a zone.
@@ -157,7 +159,7 @@ impl Catalog {
             || (by_identity && self.clock_time() > first_clock)
     }
 
-    fn lacked_by(&self, heir: &Self) -> Option<Lack<'_>> {
+    fn lacked_by(&self, heir: &Self, unlike: &[(GraphId, GraphId)]) -> Option<Lack<'_>> {
         let by_identity = self.state.layout.uses(13);
         let is_careful = self.state.layout.has(Level::WHOLE_RECORDS);
         let bookmark = heir.bookmarks.lacks(&heir.state, &self.bookmarks, by_identity);
@@ -186,7 +188,10 @@ impl Catalog {
             None => (self.feed_lacked_by(heir).map(Lack::Feed))
                 .or_else(|| self.feed_late_in(heir).map(|it| Lack::Late(it.0, it.1))),
         };
+        let is_unlike =
+            unlike.contains(&(self.id(), heir.id())) && !self.is_unwritten_child_of(heir);
         lack.or((heir.clock_time() < self.clock_time()).then_some(Lack::Clock))
+            .or(is_unlike.then_some(Lack::Ties))
     }
 
     /// The release of format 14 makes such a copy, since it does not know what format 15 remembers.
@@ -225,9 +230,12 @@ impl Catalog {
         &self,
         name: &str,
         heirs: impl IntoIterator<Item = (&'a str, &'a Self)>,
+        unlike: &[(GraphId, GraphId)],
     ) -> Result<(), Refusal> {
-        let lacks: Option<Vec<_>> =
-            heirs.into_iter().map(|(name, heir)| Some((name, self.lacked_by(heir)?))).collect();
+        let lacks: Option<Vec<_>> = heirs
+            .into_iter()
+            .map(|(name, heir)| Some((name, self.lacked_by(heir, unlike)?)))
+            .collect();
         // Any graph may replace one that has had no write, but a copy of it must not lose what it knew.
         let forgets =
             |lacks: &[(_, Lack<'_>)]| lacks.iter().any(|it| matches!(it.1, Lack::TimeColumns));
@@ -308,6 +316,11 @@ impl Lack<'_> {
             Self::Late(ref feed, Lateness::Idle) => format!(
                 "the feed {feed:?} was idle in {heir:?}, so its next records were late there, which changes the \
                  past. Import a new export, and keep all its feeds running"
+            ),
+            Self::Ties => format!(
+                "{name:?} and {heir:?} have not removed the same edges, or some partition does not answer: see `shoal \
+                 status`. A removal takes another feed's edge of its own time only if that edge comes first. Give removals a \
+                 later known_at than their edges, or pause their writer from a new export until the swap"
             ),
             Self::Table => format!(
                 "{heir:?} lacks a type of node or a relation of {name:?}. Export and import with this release"

@@ -175,7 +175,8 @@ fn swap_if(nonce: u64, conditions: Conditions) -> Order {
 fn a_swap_that_arrives_late_does_not_undo_the_one_that_was_given_in_its_place() {
     let mut cluster = Cluster::holding(&["a", "b"]);
     let history = cluster.mirror.graphs[&GraphId(1)].mark().history;
-    let conditions = Conditions { histories: [("a".into(), history)].into(), force: false };
+    let conditions =
+        Conditions { histories: [("a".into(), history)].into(), ..Conditions::default() };
     for _ in 0..2 {
         assert_eq!(cluster.send(swap_if(101, conditions.clone())), Ok(Outcome::Done));
     }

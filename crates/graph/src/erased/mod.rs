@@ -6,12 +6,14 @@
 
 pub(crate) mod blanks;
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
 use foldhash::quality::FixedState;
 
 use crate::removed::sieve::Sieve;
+use crate::retention::Retention;
 use crate::{Epoch, Erasure, Handle, NodeId, TableId};
 
 /// What one epoch has erased, as the replica's log keeps it.
@@ -54,6 +56,8 @@ pub(crate) struct Erased {
     pub saved: Saved,
     /// The last epoch that erased anything, or zero.
     pub last: Epoch,
+    /// The epochs that erased a node which is not ageless, ascending.
+    aged: Vec<Epoch>,
     sieve: Sieve,
     checksum: u64,
 }
@@ -72,7 +76,9 @@ impl Erased {
         let epochs = saved.ids.iter().map(|it| it.1).chain(saved.nodes.iter().map(|it| it.1));
         let last = epochs.max().unwrap_or_default();
         let sieve = Sieve::new(saved.nodes.len(), saved.nodes.iter().map(|it| it.0));
-        let new = Self { saved, last, sieve, checksum: 0 };
+        let aged = saved.nodes.iter().filter(|it| saved.ageless.binary_search(&it.0).is_err());
+        let aged = Vec::from_iter(BTreeSet::from_iter(aged.map(|it| it.1)));
+        let new = Self { saved, last, aged, sieve, checksum: 0 };
         Self { checksum: new.digest(), ..new }
     }
 
@@ -111,6 +117,14 @@ impl Erased {
         self.has(node) && self.saved.ageless.binary_search(&node).is_ok()
     }
 
+    /// Whether a stripe of a relation without times may have neighbors' handles that the epochs which it `kept` needed, and
+    /// that those from the `oldest` on do not. See [`Blanks::known_after`](blanks::Blanks::known_after).
+    pub fn has_needless_handles(&self, kept: &Retention, oldest: Epoch) -> bool {
+        let needed =
+            self.aged.get(self.aged.partition_point(|&it| it <= kept.first_from(Epoch(0))));
+        self.saved.is_lean && needed.is_some_and(|&it| it <= oldest)
+    }
+
     /// Whether a node had been erased by an epoch.
     #[inline(always)]
     pub fn had(&self, node: Handle, epoch: Epoch) -> bool {
@@ -145,12 +159,13 @@ impl Erased {
     }
 
     fn digest(&self) -> u64 {
-        FixedState::default().hash_one((&self.saved, self.last, &self.sieve))
+        FixedState::default().hash_one((&self.saved, self.last, &self.aged, &self.sieve))
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
         let Saved { nodes, ids, own, ageless, .. } = &self.saved;
-        (32 * nodes.len() + 16 * ids.len() + 8 * (own.len() + ageless.len())) as u64
+        (32 * nodes.len() + 16 * ids.len() + 8 * (own.len() + ageless.len() + self.aged.len()))
+            as u64
     }
 }

@@ -30,6 +30,7 @@ use crate::lists::writer::{ListsWriter, Plan};
 use crate::lists::{Lists, LiveStripe};
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
+use crate::removed::holes::NEVER;
 use crate::state::{ListsState, State};
 use crate::time::tables::TimeTables;
 use crate::{Epoch, FileEntry, Handle, Manifest, Schema, StoreError, TableId};
@@ -144,7 +145,10 @@ impl Run {
             && source.shelves.copies_in(files, first..source.end_of(stripes.start)).is_none()
             && source.blanks(whole, readable).is_none_or(|blanks| {
                 let extent = (source.end_of(stripes.start), source.progress.epoch);
-                !only.has_unblanked(extent, blanks, |slot| source.nodes.handle(slot))
+                // Only a new stripe can say that it has been checked for fewer epochs.
+                let (kept, oldest) = (&only.stripe.layout.kept, blanks.known_after);
+                let is_due = oldest < NEVER && blanks.neighbors.has_needless_handles(kept, oldest);
+                !is_due && !only.has_unblanked(extent, blanks, |slot| source.nodes.handle(slot))
             })
     }
 

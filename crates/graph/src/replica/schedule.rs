@@ -8,7 +8,7 @@
 //! round, because its tails cost little.
 //!
 //! A stripe is also rewritten when much of it has left the window, has been sealed, or was needed only by a pin that has
-//! been removed.
+//! been removed. So is one with erased links that only earlier epochs needed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -158,7 +158,25 @@ impl<'a> Schedule<'a> {
     }
 
     pub fn due(&self) -> Option<Work> {
-        self.full(self.state.applied, 4).or_else(|| self.in_turn()).or_else(|| self.expired())
+        self.full(self.state.applied, 4)
+            .or_else(|| self.in_turn())
+            .or_else(|| self.expired())
+            .or_else(|| self.erased())
+    }
+
+    /// Finds a stripe with links of erased nodes that a purge had to leave for earlier epochs. It waits until the retention time has
+    /// passed for all of that purge, so that one round does for all.
+    fn erased(&self) -> Option<Work> {
+        let State { schema, layout, times, .. } = self.state;
+        let purged =
+            layout.purge.as_ref().map(|it| it.done).filter(|&it| it <= self.wanted.horizon())?;
+        let oldest = self.wanted.first_from(Epoch(0)).min(purged);
+        self.find_stripe(|it| {
+            let relation = Some(it.schema.relation()).filter(|it| it.is_untimed)?;
+            let erased = &times[schema.type_index(relation.source)?].erased;
+            let mut stripes = layout.lists[it.table()].stripes.iter();
+            stripes.position(|(stripe, _)| erased.has_needless_handles(&stripe.kept, oldest))
+        })
     }
 
     /// A step that would free a useful amount of memory, although it may not be due.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use foldhash::HashMap;
+use shoal_types::Node;
 
 use super::View;
 use super::picks::{Pick, Picker};
@@ -21,7 +22,7 @@ use crate::removed::holes::NEVER;
 use crate::removed::marks::{Mark, Marks};
 use crate::removed::{Removed, Table};
 use crate::state::ListsState;
-use crate::{Damage, EdgeData, Handle, ReadError, Time};
+use crate::{Damage, EdgeData, Handle, NodeId, ReadError, Time};
 
 /// A block ends before its lists have more marks than this, since a read works on all of a block's at once.
 const BLOCK_MARKS: usize = 1 << 14;
@@ -417,8 +418,30 @@ impl View {
         removed.into_iter().flat_map(|it| it.pending_at(self.when.epoch, self.when.clock))
     }
 
+    /// The relation's lists with entries that became known `since` a time and have been removed: for each, its node's id, and
+    /// when each such entry became known and was removed. Those of erased edges count as never removed.
+    pub fn removed_since(&self, since: Time) -> impl Iterator<Item = (NodeId, Vec<(Time, Time)>)> {
+        let removed = self.lists().map(|it| &self.times().removed[it.table()]);
+        removed.into_iter().flat_map(move |it| {
+            let only_marks =
+                it.marks.iter().map(|it| it.0).filter(|&at| it.by_time.get(at).is_none());
+            it.by_time.iter().map(|it| it.0).chain(only_marks).filter_map(move |slot| {
+                let holes = it.by_time.get(slot).into_iter().flat_map(|it| it.iter());
+                let holes =
+                    holes.map(|it| (it.place, it.erased.map_or(it.removed_at, |_| Time::MAX)));
+                let marks = it.marks.get(slot).into_iter().flat_map(|it| it.after(self.when.clock));
+                let all = holes.chain(marks.map(|it| (it.place, it.removed_at)));
+                let mut all = Vec::from_iter(all.filter(|(place, _)| place.0 >= since));
+                all.sort_unstable();
+                all.dedup_by_key(|it| it.0);
+                let times = Vec::from_iter(all.into_iter().map(|(place, at)| (place.0, at)));
+                (!times.is_empty()).then(|| (self.nodes().slots.id(slot), times))
+            })
+        })
+    }
+
     /// Whether the graph drops idle nodes, and a removal from one of this node's lists is kept for an idle feed.
-    pub fn keeps_removal_of(&self, node: shoal_types::Node) -> bool {
+    pub fn keeps_removal_of(&self, node: Node) -> bool {
         let own = self.state.lists.iter().filter(|it| it.schema.relation().target == node.table);
         let mut removed = own.filter_map(|it| self.state.times[it.of_type].removed.get(it.table()));
         self.state.schema.drops_idle() && removed.any(|it| it.is_kept_for(node.id, self.when.epoch))

@@ -7,7 +7,9 @@ use futures::future::join_all;
 use shoal_catalog::{Conditions, Layout, Order};
 use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, MAX_NAME_BYTES};
 use shoal_protocol::status::{ClusterStatus, GraphStatus};
+use shoal_protocol::version::Level;
 use shoal_protocol::{Error, proto};
+use shoal_types::Epoch;
 use tokio::time::{Instant, timeout};
 
 use super::advice;
@@ -78,12 +80,56 @@ impl Server {
             }
         }
         self.protect_string_ids(&order, deadline).await?;
+        self.compare_ties(&mut order, deadline).await?;
         self.proposer.order(order, deadline).await.map_err(ProposeError::of_change)?;
         // The change has been made, so nothing that follows may be reported as a failure.
         let Ok(state) = self.proposer.newest_state(deadline).await else { return Ok(()) };
         let request = Request::Reach(state.revision);
         let tell = |address| timeout(HEARING, self.peers.ask::<()>(address, &request));
         join_all(state.layout.roster().map(|(_, server)| tell(&server.address))).await;
+        Ok(())
+    }
+
+    /// Tells the catalog which of the graphs that might take over from one another are not shown to have had the same
+    /// [ties](crate::gateway::ties).
+    async fn compare_ties(&self, order: &mut Order, deadline: Instant) -> Result<(), Error> {
+        let layout = self.proposer.newest_state(deadline).await?.layout.clone();
+        let (pairs, conditions) = match order {
+            Order::Swap { names: [a, b], conditions, .. } => {
+                (vec![[&*a, &*b], [&*b, &*a]], conditions)
+            }
+            Order::Drop { name, conditions, .. } => {
+                let name = &*name;
+                let others = layout.names.keys().filter(|it| *it != name);
+                (others.map(|it| [name, it]).collect(), conditions)
+            }
+            _ => return Ok(()),
+        };
+        if conditions.force || !layout.has(Level::WHOLE_RECORDS) {
+            return Ok(());
+        }
+        // The rest of the time is for the order itself.
+        let until = deadline - deadline.saturating_duration_since(Instant::now()) / 3;
+        let unlike = |[name, heir]: [&String; 2]| {
+            let [own, heir] = [name, heir].map(|it| {
+                let (id, state) = self.mirror.named(it).map(|(id, it)| (id, it.state()))?;
+                let is_timed = state.newest() >= Epoch::IMPORT && state.schema()?.timed.is_some();
+                is_timed.then_some((id, state.layout.has_removals))
+            });
+            async move {
+                let ((own, _), (heir, _)) = own.zip(heir).filter(|(a, b)| a.1 || b.1)?;
+                let agree = async {
+                    let graphs = &self.started()?.graphs;
+                    let own = graphs.wait_for(own, until).await?;
+                    own.gateway
+                        .ties_agree_with(&graphs.wait_for(heir, until).await?.gateway, until)
+                        .await
+                };
+                (agree.await != Ok(true)).then_some((own, heir))
+            }
+        };
+        conditions.unlike =
+            join_all(pairs.into_iter().map(unlike)).await.into_iter().flatten().collect();
         Ok(())
     }
 
@@ -119,7 +165,7 @@ pub(super) fn conditions(given: Option<proto::Conditions>) -> Result<Conditions,
     let proto::Conditions { histories, force } = given.unwrap_or_default();
     let parse = |(name, history): (String, String)| Ok((name, history.parse()?));
     let histories = histories.into_iter().map(parse).collect::<Result<_, Error>>()?;
-    Ok(Conditions { histories, force })
+    Ok(Conditions { histories, force, unlike: Vec::new() })
 }
 
 /// Adds what another graph contributes to the cluster's status.

@@ -70,6 +70,7 @@ mod stalled;
 mod store;
 mod strings;
 mod superseded;
+pub(crate) mod ties;
 mod times;
 mod together;
 mod turn;

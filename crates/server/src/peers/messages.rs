@@ -76,6 +76,8 @@ questions! {
     461: ErasedSince on Repairs gives Option<Vec<(NodeId, Epoch)>>;
     462: Ageless on Repairs gives Option<Vec<Handle>>;
     463: CreatedBy on Repairs gives Option<Vec<Handle>>;
+    530: Tied on Repairs gives Option<Vec<NodeId>>;
+    531: Losses on Repairs gives Option<Vec<(NodeId, u64)>>;
     350: IsTroubled on Repairs gives bool;
     410: StandIn on Repairs gives Option<Vec<PastRead>>;
 }
@@ -293,6 +295,34 @@ pub(crate) struct ErasedSince {
     pub at_least: Epoch,
 }
 shoal_wire::message! { ErasedSince { 1: partition, 2: table, 3: ids, 4: since, 5: at_least } }
+
+/// The entries of one relation in a partition that became known `since` a time, at an epoch that is `at_least` this.
+#[derive(Clone, Copy)]
+pub(crate) struct Entries {
+    pub partition: PartitionId,
+    pub table: TableId,
+    pub since: shoal_types::Time,
+    pub at_least: Epoch,
+}
+shoal_wire::message! { Entries { 1: partition, 2: table, 3: since, 4: at_least } }
+
+/// Asks for some nodes that have lost one of these entries at the very time at which it became known.
+#[derive(Clone)]
+pub(crate) struct Tied {
+    pub among: Entries,
+    pub most: u32,
+}
+shoal_wire::message! { Tied { 1: among, 2: most } }
+
+/// Asks how many of these entries each of some nodes has lost `before` a time. They are ascending. Those that have lost
+/// none are left out, and one that has been erased has lost any number.
+#[derive(Clone)]
+pub(crate) struct Losses {
+    pub among: Entries,
+    pub ids: Arc<Vec<NodeId>>,
+    pub before: Option<shoal_types::Time>,
+}
+shoal_wire::message! { Losses { 1: among, 2: ids, 3: before } }
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone)]

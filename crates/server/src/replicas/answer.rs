@@ -202,6 +202,8 @@ impl Replicas {
             Request::Ageless(question) => self.reply(self.ageless(question).await),
             Request::CreatedBy(question) => self.reply(self.created_by(question).await),
             Request::ErasedSince(question) => self.reply(self.erased_since(question).await),
+            Request::Tied(question) => self.reply(self.tied(question).await),
+            Request::Losses(question) => self.reply(self.losses(question).await),
             Request::Survey(_) => self.reply(self.survey(graph).await),
         })
     }

@@ -94,7 +94,7 @@ impl Replicas {
         self.read_newest(partition, at_least, read).await
     }
 
-    async fn read_newest<T: Send + 'static>(
+    pub(super) async fn read_newest<T: Send + 'static>(
         &self,
         partition: PartitionId,
         at_least: Epoch,

@@ -49,6 +49,7 @@ mod slot;
 mod space;
 mod staging;
 mod strays;
+mod ties;
 mod upkeep;
 pub(crate) mod upload;
 
