@@ -168,7 +168,7 @@ class Nodes:
         return None if exists.all() else request.positions[exists]
 
     def padding(self) -> Ids:
-        """One input for a step that has lost all of its own, if its ranks must not fall out of step.
+        """One input for a step that has lost all of its own, if other ranks take that step too.
 
         An empty batch would give a loss of NaN, and their gradients would carry that to all.
         """

@@ -86,7 +86,7 @@ async fn once_started(State(server): State<Arc<Server>>, request: Request) -> Re
 }
 
 impl Server {
-    fn started(&self) -> Result<&Serving, Error> {
+    pub(crate) fn started(&self) -> Result<&Serving, Error> {
         let waiting = || {
             Error::unavailable(format!(
                 "{} is starting, and waits for the catalog; try another",
