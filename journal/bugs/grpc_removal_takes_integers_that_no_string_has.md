@@ -8,7 +8,7 @@
 
 **Cause.** Only a write that had some string went through the look-up that checks integers.
 
-**Fix.** So does one that removes between integers, unless it sets `ids_have_names`.
+**Fix.** So does one that removes between integers, unless it sets `ids_have_names`. The first version stopped `shoal ingest --remove` at an unknown string, since that did not set it. Now it does, and the last release's is known by its bookmark.
 
 **Test.** `regressions/test_strings.py`: `test_grpc_refuses_to_remove_between_integers_that_no_string_has`.
 

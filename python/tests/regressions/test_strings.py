@@ -170,6 +170,9 @@ def test_grpc_refuses_to_remove_between_integers_that_no_string_has(servers, cal
     graph = imported(cluster, None, edges, string_ids=True)
     with pytest.raises(grpc.RpcError, match="no string has the id 4001"):
         call(cluster.address, "Write", key="digits", remove=[{"src": [4001], "dst": [4002]}])
+    # The last release's ingest gives an unknown string's integer, under such a bookmark.
+    ingest = {"name": "old", "to": b"\x03" + bytes(16)}
+    call(cluster.address, "Write", key="old", remove=[{"src": [5], "dst": [6]}], bookmark=ingest)
     ends = {"src": graph.ids_of(["4001"]).tolist(), "dst": graph.ids_of(["4002"]).tolist()}
     first = call(cluster.address, "Write", key="integers", remove=[ends])
     assert graph.snapshot(first.epoch).degree(["4001"]).tolist() == [1]

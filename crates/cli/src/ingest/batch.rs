@@ -174,7 +174,7 @@ impl Batch {
         }
         if target.removes() {
             let remove = &Vec::from_iter(self.removals(target));
-            return send(&Write { remove, ..Write::default() });
+            return send(&Write { remove, ids_have_names: true, ..Write::default() });
         }
         let has_rows = !self.ids.is_empty();
         let mut groups =

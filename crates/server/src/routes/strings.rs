@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shoal_client::{Carrier, Client, write_with_strings};
 use shoal_protocol::Error;
+use shoal_protocol::bookmarks::is_partial_ingest;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
 use shoal_types::GraphId;
 use tokio::time::Instant;
@@ -27,7 +28,9 @@ pub(super) fn needs_strings(write: &WriteRequest, hosted: &Hosted) -> bool {
 
 fn unchecked_ends(write: &WriteRequest) -> usize {
     let ends = write.remove.iter().map(|it| it.src.len() + it.dst.len());
-    if write.ids_have_names { 0 } else { ends.sum() }
+    // The last release's ingest has looked up its strings, and does not say so.
+    let is_ingest = write.bookmark.as_ref().is_some_and(|it| is_partial_ingest(&it.to));
+    if write.ids_have_names || is_ingest { 0 } else { ends.sum() }
 }
 
 /// One such write.
