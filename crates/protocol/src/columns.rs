@@ -3,14 +3,22 @@
 //! A batch's million nodes have only as many seeds and times as it has subgraphs. So a call may begin with a *table* of
 //! those, and then has a u16 for each node, which is the number of its subgraph. Without a table, each piece has a column
 //! of seeds and one of times.
+//!
+//! A piece's nodes mostly come in the order of their subgraphs, so the numbers may be *packed*. Each 128 are then a byte, and
+//! either themselves or their steps from the number before, in as many bits as that byte says. Any that are left over stay u16s.
 
 use std::ops::Range;
 
+use bitpacking::{BitPacker, BitPacker4x};
 use shoal_types::Time;
 use zerocopy::IntoBytes;
 
 use crate::frames::{Malformed, take_array};
 use crate::reads::PerNode;
+
+const BLOCK: usize = BitPacker4x::BLOCK_LEN;
+/// It is added to a block's first byte if the block has steps.
+const STEPS: u8 = 0x80;
 
 /// The random seed and the time of each subgraph, as far as a call has those.
 #[derive(Clone, Copy, Default)]
@@ -54,11 +62,47 @@ impl Table<'_> {
 }
 
 /// Appends the column of a piece, in a call that has a table.
-pub fn put_numbers(out: &mut Vec<u8>, numbers: &[u32]) {
+pub fn put_numbers(out: &mut Vec<u8>, numbers: &[u32], are_packed: bool) {
+    let (blocks, numbers) =
+        if are_packed { numbers.as_chunks::<BLOCK>() } else { (&[][..], numbers) };
+    let (packer, mut packed, mut last) = (BitPacker4x::new(), [0; size_of::<u32>() * BLOCK], 0);
+    for block in blocks {
+        let (head, bytes) = match (packer.num_bits_sorted(last, block), packer.num_bits(block)) {
+            (steps, whole) if steps < whole => {
+                (STEPS + steps, packer.compress_sorted(last, block, &mut packed, steps))
+            }
+            (_, whole) => (whole, packer.compress(block, &mut packed, whole)),
+        };
+        out.push(head);
+        out.extend_from_slice(&packed[..bytes]);
+        last = block[BLOCK - 1];
+    }
     let start = out.len();
     out.resize(start + size_of::<u16>() * numbers.len(), 0);
     let room = out[start..].as_chunks_mut().0.iter_mut();
     room.zip(numbers).for_each(|(room, &number)| *room = (number as u16).to_le_bytes());
+}
+
+/// Takes `count` packed numbers from the front of `body`, and puts them in `room` as u16s.
+fn unpack_numbers(
+    body: &mut &[u8],
+    count: usize,
+    room: &mut Vec<[u8; 2]>,
+) -> Result<(), Malformed> {
+    let (packer, mut block) = (BitPacker4x::new(), [0; BLOCK]);
+    room.clear();
+    for _ in 0..count / BLOCK {
+        let ([head], last) = (take_array(body, 1)?[0], block[BLOCK - 1]);
+        let bits = Some(head & !STEPS).filter(|&it| u32::from(it) <= u16::BITS);
+        let bits = bits.ok_or(Malformed("a block of an impossible width"))?;
+        let packed = take_array::<{ BLOCK / 8 }>(body, bits.into())?.as_flattened();
+        match head & STEPS {
+            0 => packer.decompress(packed, &mut block, bits),
+            _ => packer.decompress_sorted(last, packed, &mut block, bits),
+        };
+        room.extend(block.iter().map(|&it| (it as u16).to_le_bytes()));
+    }
+    take_array(body, count % BLOCK).map(|rest| room.extend_from_slice(rest))
 }
 
 /// Reads the columns of one call's pieces.
@@ -76,13 +120,24 @@ impl<'a> Columns<'a> {
         Ok(Self { per_node, seeds, times })
     }
 
-    /// Takes the columns of a piece of `count` nodes.
-    pub fn take(&self, body: &mut &'a [u8], count: usize) -> Result<PieceColumns<'a>, Malformed> {
+    /// Takes the columns of a piece of `count` nodes. Packed numbers are unpacked into `room`.
+    pub fn take<'p>(
+        &self,
+        body: &mut &'a [u8],
+        count: usize,
+        room: &'p mut Vec<[u8; 2]>,
+    ) -> Result<PieceColumns<'p>, Malformed>
+    where
+        'a: 'p,
+    {
         if self.per_node.subgraphs == 0 {
             let (seeds, times) = take_both(body, self.per_node, count)?;
             return Ok(PieceColumns { seeds, times, numbers: None });
         }
-        let numbers = take_array(body, count)?;
+        let numbers = match self.per_node.packed_numbers {
+            true => unpack_numbers(body, count, room).map(|()| &room[..])?,
+            false => take_array(body, count)?,
+        };
         let most = numbers.iter().copied().map(u16::from_le_bytes).fold(0, u16::max);
         if u32::from(most) >= self.per_node.subgraphs {
             return Err(Malformed("a subgraph that is not in the table"));
@@ -162,7 +217,8 @@ mod tests {
     ) -> Option<[Vec<u8>; 2]> {
         let (mut seeds, mut times) = (Vec::new(), Vec::new());
         let (count, mut nodes) = (sections.iter().map(|it| it.1.len()).sum(), 0..0);
-        let columns = Columns::new(&mut body, per_node).ok()?.take(&mut body, count).ok()?;
+        let room = &mut Vec::new();
+        let columns = Columns::new(&mut body, per_node).ok()?.take(&mut body, count, room).ok()?;
         for (seed, numbers) in sections {
             nodes = nodes.end..nodes.end + numbers.len();
             seeds.extend(columns.seeds(nodes.clone(), *seed));
@@ -186,7 +242,7 @@ mod tests {
             let (mut columns, mut numbered) = (Vec::new(), Vec::new());
             table.put_columns(&mut columns, sections.iter().map(|it| (it.0, &it.1[..])));
             table.put(&mut numbered);
-            sections.iter().for_each(|it| put_numbers(&mut numbered, &it.1));
+            sections.iter().for_each(|it| put_numbers(&mut numbered, &it.1, false));
             let with_table = PerNode { subgraphs: 300, ..plain };
             prop_assert_eq!(take(&numbered, with_table, &sections).map(|it| it.concat()), Some(columns.clone()));
             prop_assert_eq!(take(&columns, plain, &sections), take(&numbered, with_table, &sections));
@@ -197,5 +253,40 @@ mod tests {
                 prop_assert_eq!(take(&numbered[..last], with_table, &sections), None);
             }
         }
+
+        #[test]
+        fn packed_numbers_come_back_in_any_order(
+            runs in vec((0..=u16::MAX, 0..12_u32, vec(any::<u16>(), 0..300)), 0..4),
+            cut in 1..400_usize,
+        ) {
+            let numbers = Vec::from_iter(runs.iter().flat_map(|(first, bits, steps)| {
+                steps.iter().scan(*first, move |at, step| {
+                    *at = at.wrapping_add(step % (1 << bits));
+                    Some(u32::from(*at))
+                })
+            }));
+            let (mut plain, mut packed, mut back) = (Vec::new(), Vec::new(), Vec::new());
+            put_numbers(&mut plain, &numbers, false);
+            put_numbers(&mut packed, &numbers, true);
+            let mut body = &packed[..];
+            unpack_numbers(&mut body, numbers.len(), &mut back)?;
+            prop_assert_eq!((back.as_flattened(), body.len()), (&plain[..], 0));
+            if let Some(kept) = packed.len().checked_sub(cut) {
+                prop_assert!(unpack_numbers(&mut &packed[..kept], numbers.len(), &mut back).is_err());
+            }
+        }
+
+        #[test]
+        fn no_body_makes_the_unpacking_panic(body in vec(prop_oneof![any::<u8>(), 0x7f..0x92_u8], 0..900)) {
+            let mut back = Vec::new();
+            prop_assert!(unpack_numbers(&mut &body[..], 3 * BLOCK, &mut back).is_err() || back.len() == 3 * BLOCK);
+        }
+    }
+
+    #[test]
+    fn numbers_in_the_order_of_their_subgraphs_take_one_bit() {
+        let mut packed = Vec::new();
+        put_numbers(&mut packed, &Vec::from_iter((0..12_800).map(|at| at / 13)), true);
+        assert_eq!(packed.len(), 12_800 / 8 + 100);
     }
 }

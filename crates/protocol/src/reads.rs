@@ -147,17 +147,22 @@ pub struct PerNode {
     pub zeros_before_creation: bool,
     /// The number of subgraphs in the table that begins the body, or 0. It is only for a server that [takes one](Report::takes_tables).
     pub subgraphs: u32,
+    /// Whether the nodes' numbers in that table are packed. It needs [`Level::PACKED_NUMBERS`].
+    pub packed_numbers: bool,
     /// Asks for the ends of the versions too, in a call for [`Work::RowStarts`]. A server may ignore it.
     pub ends: bool,
     /// Lets the answer to a draw have [wide blocks](handles). A server may ignore it.
     pub wide_blocks: bool,
     /// Lets the answer to a draw have [short times](crate::edge_data). A server may ignore it.
     pub short_times: bool,
+    /// Lets rows have [coded exponents](crate::packing::exponents), unless they are packed. A server may ignore it.
+    pub coded_exponents: bool,
 }
 shoal_wire::message! {
     PerNode {
         1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 320: wide_blocks, 360: ends,
-        370: short_times, 1290: by_weight, 1360: subgraphs
+        370: short_times, 500: coded_exponents, 1290: by_weight, 1360: subgraphs,
+        1501: packed_numbers
     }
 }
 

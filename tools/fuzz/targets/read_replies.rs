@@ -2,7 +2,7 @@
 #![no_main]
 
 use shoal_protocol::frames::Inbox;
-use shoal_protocol::packing::Packer;
+use shoal_protocol::packing::{Packer, exponents};
 use shoal_protocol::reads::{self, MAX_REPLY_BYTES, Reply};
 use shoal_types::{Dtype, Fanout};
 
@@ -18,6 +18,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             }
             reads::take_changes(body).ok();
             Dtype::ALL.into_iter().for_each(|dtype| unpack(body, count.into(), dtype));
+            exponents::take_rows(body, (count.into(), step.into()), |_, _| ()).ok();
             shoal_protocol::handles::take(&mut body, count.into(), &mut handles).ok();
         }
     }

@@ -64,6 +64,8 @@ pub struct Link {
     tls: Option<Box<TlsStream<Unsignalled>>>,
     /// Whether this is a Unix socket to a server on the same host.
     local: bool,
+    /// Whether it is over TCP to a loopback address.
+    pub is_loopback: bool,
     /// The file descriptors to send with the next bytes.
     files: Vec<Arc<OwnedFd>>,
     outbox: Vec<u8>,
@@ -93,6 +95,7 @@ impl Link {
             _ => {}
         }
         let mut link = Self::over(socket, false, dialer.token().cloned());
+        link.is_loopback = peer.ip().to_canonical().is_loopback();
         if dialer.is_secure() {
             link.tls = Some(Box::new(dialer.encrypt(Unsignalled(link.socket.clone()))?));
         }
@@ -127,6 +130,7 @@ impl Link {
             socket: Arc::new(socket),
             tls: None,
             local,
+            is_loopback: false,
             files: Vec::new(),
             outbox,
             sent: 0,

@@ -13,9 +13,9 @@ use itertools::izip;
 use prefetch_index::prefetch_index;
 use shoal_memory::{Matrix, fetch_ahead};
 use shoal_protocol::frames::{Malformed, take_array};
-use shoal_protocol::packing::{MAX_ROW_BYTES, Packer};
+use shoal_protocol::packing::{MAX_ROW_BYTES, Packer, exponents};
 use shoal_protocol::reads::Work;
-use shoal_types::Handle;
+use shoal_types::{Handle, NodeId};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::filling::{self, AsOf, Filling, Lookout, Want, Workspace};
@@ -176,15 +176,27 @@ fn scatter(
     let usual = section.usual.as_ref().filter(|_| chunk.is_packed && row_bytes > 0);
     let packer = |usual| (Packer::new(usual, section.schema.dtype()), Line([0; MAX_ROW_BYTES]));
     let mut packer = usual.map(|usual| packer(&usual.row));
-    let mut body = chunk.body;
-    for at in chunk.nodes.clone() {
+    let (mut body, count) = (chunk.body, chunk.nodes.len());
+    let put_id = |at: usize, id: [u8; 8]| {
         fetch_ahead(places, at);
         if let Some(&later) = places.get(at + AHEAD) {
             prefetch_index(ids, later as usize);
             x.prefetch_for_put(later as usize);
         }
         let place = places[at] as usize;
-        ids[place].store(i64::from_le_bytes(take_array(&mut body, 1)?[0]), Relaxed);
+        ids[place].store(i64::from_le_bytes(id), Relaxed);
+        place
+    };
+    if packer.is_none() && body.len() < count * (size_of::<NodeId>() + row_bytes) {
+        let mut nodes = chunk.nodes.clone();
+        return exponents::take_rows(body, (count, row_bytes), |ids, rows| {
+            for (&id, row, at) in izip!(ids, rows.chunks_exact(row_bytes), &mut nodes) {
+                x.put(put_id(at, id), row);
+            }
+        });
+    }
+    for at in chunk.nodes.clone() {
+        let place = put_id(at, take_array(&mut body, 1)?[0]);
         if let Some((packer, Line(unpacked))) = &mut packer {
             packer.unpack(&mut body, &mut unpacked[..row_bytes])?;
             x.put(place, &unpacked[..row_bytes]);

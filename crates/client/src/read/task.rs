@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use shoal_protocol::columns::{self, Table};
 use shoal_protocol::frames::{Malformed, take_array};
-use shoal_protocol::packing::UsualRow;
+use shoal_protocol::packing::{UsualRow, exponents};
 use shoal_protocol::reads::MOST_ERASED;
 use shoal_protocol::reads::{MAX_HEAD_BYTES, PerNode, Report, Work};
 use shoal_protocol::{Error, edge_data, handles};
@@ -137,9 +137,14 @@ impl<'a> Task<'a> {
             by_weight: self.by_weight,
             zeros_before_creation,
             subgraphs: 0,
+            packed_numbers: false,
             ends,
             wide_blocks: true,
             short_times: matches!(self.work, Work::Draw { .. }),
+            coded_exponents: self
+                .sections
+                .iter()
+                .any(|it| exponents::pays(it.schema.dtype(), it.row_bytes())),
         }
     }
 
@@ -356,7 +361,7 @@ impl<'a> Task<'a> {
             }
             let Some(numbers) = self.numbers.get(partition) else { continue };
             if per_node.subgraphs > 0 {
-                columns::put_numbers(body, &numbers[nodes]);
+                columns::put_numbers(body, &numbers[nodes], per_node.packed_numbers);
                 continue;
             }
             let whole = self.sections.is_empty().then(|| (work.seed(), &numbers[nodes.clone()]));

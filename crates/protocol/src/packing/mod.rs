@@ -7,7 +7,10 @@
 //! lane that differs from the usual row's, and then those lanes. Lanes are compared as bits, so NaNs and zeros keep their signs.
 //!
 //! Each kernel does as many whole blocks as it can, and leaves the rest of a row to the next narrower one.
+//!
+//! Rows of 8 bits that have too few usual values are shortened by their [`exponents`] instead.
 
+pub mod exponents;
 #[cfg(test)]
 mod tests;
 #[cfg(target_arch = "x86_64")]
@@ -38,6 +41,15 @@ enum Kernel {
     Avx512,
 }
 
+impl Kernel {
+    fn best() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        return x86::best_kernel();
+        #[cfg(not(target_arch = "x86_64"))]
+        Self::Portable
+    }
+}
+
 /// What is left to do of a row that is being packed.
 struct Packing<'a> {
     row: &'a [u8],
@@ -59,11 +71,7 @@ struct Unpacking<'a, 'r> {
 impl<'a> Packer<'a> {
     /// A packer for rows of this type that are as wide as the `usual` one.
     pub fn new(usual: &'a [u8], dtype: Dtype) -> Self {
-        #[cfg(target_arch = "x86_64")]
-        let kernel = x86::best_kernel();
-        #[cfg(not(target_arch = "x86_64"))]
-        let kernel = Kernel::Portable;
-        Self { usual, lane_bytes: lane_bytes(dtype), kernel }
+        Self { usual, lane_bytes: lane_bytes(dtype), kernel: Kernel::best() }
     }
 
     /// Appends a packed row, and fetches a `later` one meanwhile.

@@ -30,7 +30,10 @@ const fn shuffles(is_inverse: bool) -> [[u8; 8]; 256] {
 pub fn best_kernel() -> Kernel {
     if !(is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt")) {
         Kernel::Portable
-    } else if is_x86_feature_detected!("avx512vbmi2") && is_x86_feature_detected!("avx512bw") {
+    } else if is_x86_feature_detected!("avx512vbmi2")
+        && is_x86_feature_detected!("avx512vbmi")
+        && is_x86_feature_detected!("avx512bw")
+    {
         Kernel::Avx512
     } else {
         Kernel::Avx2

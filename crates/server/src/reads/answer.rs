@@ -101,7 +101,7 @@ impl Call<'_> {
                 (.., Err(refusal)) => Some(refusal.clone()),
                 (_, Ok((holdings, schema)), _, Ok(sections)) => {
                     sections::divide(sections, count as usize, &mut rest)?;
-                    let Buffers { nodes, places, out, .. } = &mut buffers;
+                    let Buffers { nodes, places, numbers, out, .. } = &mut buffers;
                     nodes.clear();
                     let place = (partition, schema.partitions);
                     handles::take_piece(&mut rest, place, count as usize, nodes)?;
@@ -117,7 +117,7 @@ impl Call<'_> {
                         sections,
                         nodes,
                         places,
-                        columns: columns.take(&mut rest, count as usize)?,
+                        columns: columns.take(&mut rest, count as usize, numbers)?,
                     };
                     piece.answer(&mut self, out).await?.err()
                 }

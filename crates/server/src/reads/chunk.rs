@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
 use shoal_memory::{Destination, LaterRow, fetched_ahead};
-use shoal_protocol::packing::Packer;
+use shoal_protocol::packing::{Packer, exponents};
 use shoal_protocol::reads::{self, Refusal, Work};
 use shoal_protocol::{edge_data, handles};
 use shoal_types::{Dtype, Epoch, Fanout, Handle, NodeId, Schema, Time};
@@ -32,6 +32,8 @@ pub struct Answer {
     changes: Vec<(Handle, Epoch)>,
     /// One row, converted to the type that the client wants, before it is packed or put in place.
     converted: Vec<u8>,
+    /// A chunk's rows, before their exponents are coded.
+    gathered: Vec<u8>,
 }
 
 /// What one chunk is about.
@@ -63,6 +65,8 @@ pub struct Chunk<'a, 'p> {
     pub wide_blocks: bool,
     /// Whether it takes short times in the answer to a draw.
     pub short_times: bool,
+    /// Whether it takes rows with coded exponents.
+    pub coded_exponents: bool,
     /// Whether it knows that a scan has blanks for erased nodes.
     pub knows_blanks: bool,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
@@ -120,12 +124,13 @@ impl Answer {
             with_ends,
             wide_blocks,
             short_times,
+            coded_exponents,
             knows_blanks,
             asked_epoch,
         }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<usize, ReadError> {
-        let Self { ids, located, counts, handles, edges, converted, .. } = self;
+        let Self { ids, located, counts, handles, edges, converted, gathered, .. } = self;
         let max_edges = room / edge_weight(schema);
         ids.clear();
         handles.clear();
@@ -166,6 +171,28 @@ impl Answer {
             Work::Ids => {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
+            }
+            Work::Rows
+                if coded_exponents
+                    && packer.is_none()
+                    && exponents::pays(dtype, schema.row_bytes_as(Some(dtype))) =>
+            {
+                converted.resize(schema.row_bytes_as(Some(dtype)), 0);
+                let start = start_a_line(gathered, nodes.len() * converted.len());
+                let stored = schema.dtype();
+                rows.for_each_prefetching(
+                    nodes.len(),
+                    #[inline(always)]
+                    |id, row, later| {
+                        ids.push(id);
+                        if stored == dtype {
+                            return later.append(row, gathered);
+                        }
+                        stored.convert_with(row, dtype, converted, |it| later.fetch(it));
+                        gathered.extend_from_slice(converted);
+                    },
+                )?;
+                exponents::put_rows(out, ids, &gathered[start..]);
             }
             Work::Rows if schema.dtype() == dtype && packer.is_none() => {
                 rows.append(nodes.len(), out)?
@@ -343,6 +370,15 @@ fn put_versions(
             .copy_from_slice(&((total - before) as u32).to_le_bytes());
     }
     Ok(())
+}
+
+/// Empties a buffer and pads it, so that the next so many `bytes` start a cache line. Returns the length of the padding.
+fn start_a_line(buffer: &mut Vec<u8>, bytes: usize) -> usize {
+    const LINE_BYTES: usize = 64;
+    buffer.clear();
+    buffer.reserve_exact(bytes + LINE_BYTES);
+    buffer.resize(buffer.as_ptr().addr().wrapping_neg() % LINE_BYTES, 0);
+    buffer.len()
 }
 
 fn within(max_edges: usize, handles: &[Handle]) -> Result<(), ReadError> {

@@ -326,6 +326,7 @@ impl Piece<'_> {
                 with_ends: read.per_node.ends,
                 wide_blocks: read.per_node.wide_blocks,
                 short_times: read.per_node.short_times,
+                coded_exponents: read.per_node.coded_exponents,
                 knows_blanks: super::older::knows_blanks(read),
                 asked_epoch: read.epoch,
             };

@@ -49,6 +49,8 @@ pub struct Buffers {
     /// The nodes of the current piece, and their positions in the client's array.
     pub nodes: Vec<Handle>,
     pub places: Vec<u32>,
+    /// The numbers of their subgraphs, if those came packed.
+    pub numbers: Vec<[u8; 2]>,
     /// Frames that have not been sent yet.
     pub out: Vec<u8>,
 }
@@ -59,8 +61,10 @@ impl Shared {
     }
 
     pub fn keep_buffers(&self, buffers: Buffers) {
-        let Buffers { body, nodes, places, out } = &buffers;
-        let piece = nodes.capacity() * size_of::<Handle>() + places.capacity() * size_of::<u32>();
+        let Buffers { body, nodes, places, numbers, out } = &buffers;
+        let piece = nodes.capacity() * size_of::<Handle>()
+            + places.capacity() * size_of::<u32>()
+            + numbers.capacity() * size_of::<u16>();
         let mut idle = self.idle_buffers.lock();
         if idle.len() < KEPT_BUFFERS && body.capacity() + piece + out.capacity() <= KEPT_BYTES {
             idle.push(buffers);

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::Priority;
 use shoal_protocol::frames::Malformed;
+use shoal_protocol::packing::exponents;
 use shoal_protocol::reads::{Reply, Report, Request, Work};
 use shoal_protocol::urgency::Urgency;
 use shoal_protocol::version::Level;
@@ -81,6 +82,10 @@ impl Session<'_> {
         let pace = lock(&self.process.health).pace();
         head.per_node =
             task.per_node_in(asks, link.takes_tables || self.map.level >= Level::TABLES);
+        head.per_node.coded_exponents &=
+            !link.is_local() && (!link.is_loopback || exponents::pays_on_loopback());
+        head.per_node.packed_numbers =
+            head.per_node.subgraphs > 0 && self.map.level >= Level::PACKED_NUMBERS;
         head.urgency = Urgency { age: self.deadline.began.elapsed(), pace, ..head.urgency };
         head.dtype = self.focus.dtype;
         head.outlook = self.focus.announcer.as_ref().and_then(|it| it.outlook_for(&head));
