@@ -17,6 +17,7 @@
 //! **On a device.** One process may keep the rows in a GPU's memory, and only the rest here: see [`device`].
 
 mod device;
+mod favour;
 mod heat;
 mod newest;
 mod output;
@@ -34,6 +35,7 @@ use shoal_types::{Dtype, Epoch, Handle, Owners, PartitionId, Schema};
 use strength_reduce::StrengthReducedU32;
 
 pub use self::device::{Borrower, DeviceSlots, Loan};
+pub use self::favour::Favour;
 pub use self::heat::Price;
 use self::heat::{Heat, Prospect, Score};
 pub use self::newest::{Agreement, Newest};

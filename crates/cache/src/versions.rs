@@ -135,6 +135,11 @@ impl VersionCache {
         bytes / (SET_WORDS * size_of::<u64>() + WAYS * row_bytes)
     }
 
+    /// How many rows one of this size would have room for.
+    pub fn rows_in(bytes: usize, row_bytes: usize) -> usize {
+        Self::sets_in(bytes, row_bytes) * WAYS
+    }
+
     /// How many rows it has room for.
     pub fn rows(&self) -> usize {
         self.sets * WAYS

@@ -2,7 +2,7 @@
 //! and is mostly bypassed while its hit rate is too low.
 //!
 //! Each group of features has a cache of its own, so writes to one evict nothing from another. The groups divide
-//! the cache's size among them.
+//! the cache's size among them. For past rows, one group may be *favoured* with most of it, if the requests would gain by that.
 //!
 //! Trainers find their shared cache by a name that is made from the graph's history, so an election
 //! does not change it. After a restore from disk images, which nobody can detect at the time, the cache
@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use shoal_cache::{Agreement, Cache, Newest, VersionCache};
+use shoal_cache::{Agreement, Cache, Favour, Newest, VersionCache};
 use shoal_protocol::history::Lineage;
 use shoal_types::{Dtype, Epoch, Group, Schema, TableId, mix};
 
@@ -33,11 +33,14 @@ const HOST_BYTES_PER_CACHE_BYTE: u64 = 4;
 const NARROW_BYTES: usize = 16;
 /// A request of at least this many rows counts towards the hit rate, and justifies committing the
 /// cache's memory.
-const LARGE_REQUEST: usize = 20_000;
+pub const LARGE_REQUEST: usize = 20_000;
 /// Below this hit rate, in thousandths, look-ups cost more than hits save.
 const USELESS: u32 = 40;
 /// A useless cache still sees one large request in this many, in case things change.
 const TRIED_ONCE_IN: u32 = 16;
+
+/// Beside a favoured group's own room, the groups divide the size of the cache divided by this.
+const UNFAVOURED_SHARE: usize = 8;
 
 /// The cache of newest rows or that of past rows. Each is opened when it is first needed.
 struct Opened<C> {
@@ -118,7 +121,21 @@ fn useful_bytes(graph_bytes: u64) -> u64 {
 
 /// One process's caches, by group and by the type that its rows are read in.
 #[derive(Default)]
-pub struct Caches(Mutex<BTreeMap<(TableId, u8), Arc<Caching>>>);
+pub struct Caches(Mutex<Groups>);
+
+#[derive(Default)]
+struct Groups {
+    all: BTreeMap<(TableId, u8), Arc<Caching>>,
+    /// The size of all caches together, and those of the groups that divide it.
+    bytes: usize,
+    sizes: BTreeMap<TableId, u64>,
+    /// The name of the choice that the host's trainers share, and that choice once it has been needed.
+    name: Option<u64>,
+    favour: Option<Option<Favour>>,
+}
+
+/// About how many bytes of a request a group's cache would save, given its size.
+pub type Savings<'a> = dyn Fn(TableId, usize) -> u64 + 'a;
 
 impl Caches {
     /// The imported groups, and the added ones that this process has read, divide the memory in proportion to
@@ -130,7 +147,8 @@ impl Caches {
         schema: &Schema,
         options: &Options,
     ) -> Arc<Caching> {
-        let (mut all, key) = (lock(&self.0), (group, dtype as u8));
+        let (groups, key) = (&mut *lock(&self.0), (group, dtype as u8));
+        let all = &mut groups.all;
         if let Some(caching) = all.get(&key) {
             return caching.clone();
         }
@@ -146,11 +164,60 @@ impl Caches {
         all.retain(|own, _| *own == key || schema.group_of(own.0).is_some());
         for (&(table, _), caching) in all.iter_mut() {
             let shares = shares(bytes, &sizes, table);
-            if shares != [caching.bytes, caching.past_bytes] {
+            if shares[0] != caching.bytes {
                 *caching = Arc::new(Caching::new(table, shares));
             }
         }
-        all[&key].clone()
+        if (bytes, &sizes) != (groups.bytes, &groups.sizes) {
+            let name = sizes
+                .values()
+                .fold(mix(schema.graph.0) ^ bytes as u64, |name, size| mix(name) ^ size);
+            (groups.name, groups.favour) = (options.share_cache.then_some(name), None);
+            (groups.bytes, groups.sizes) = (bytes, sizes);
+        }
+        groups.resize_past();
+        groups.all[&key].clone()
+    }
+
+    /// Follows the host's choice of a favoured group, after letting a large request's `savings` bear on it.
+    pub fn divide_past(&self, savings: Option<&Savings>) {
+        let groups = &mut *lock(&self.0);
+        if groups.sizes.len() <= 1 || groups.bytes == 0 {
+            return;
+        }
+        groups.favour.get_or_insert_with(|| Favour::open(groups.name).ok());
+        if let (Some(Some(favour)), Some(savings)) = (&groups.favour, savings) {
+            let saved = |group, favoured| savings(group, groups.past_bytes(group, favoured));
+            let (all, other) = (groups.sizes.keys().copied(), Some(TableId(u32::MAX)));
+            let [even, unfavoured] =
+                [None, other].map(|it| all.clone().map(|group| saved(group, it)).sum::<u64>());
+            let each =
+                all.map(|it| (Some(it), unfavoured - saved(it, other) + saved(it, Some(it))));
+            favour.weigh(
+                &Vec::from_iter([(None, even)].into_iter().chain(each)),
+                groups.bytes as u64,
+            );
+        }
+        groups.resize_past();
+    }
+}
+
+impl Groups {
+    fn past_bytes(&self, group: TableId, favoured: Option<TableId>) -> usize {
+        let divided = if favoured.is_some() { self.bytes / UNFAVOURED_SHARE } else { self.bytes };
+        let own = if favoured == Some(group) { self.bytes - divided } else { 0 };
+        own + shares(divided, &self.sizes, group)[1]
+    }
+
+    /// Closes each cache of past rows that does not have its size.
+    fn resize_past(&self) {
+        let favoured = self.favour.iter().flatten().find_map(Favour::group);
+        for (&(group, _), caching) in &self.all {
+            let (bytes, mut past) = (self.past_bytes(group, favoured), lock(&caching.past_rows));
+            if past.0 != bytes {
+                *past = (bytes, Opened::default());
+            }
+        }
     }
 }
 
@@ -184,13 +251,12 @@ fn shares(bytes: usize, sizes: &BTreeMap<TableId, u64>, group: TableId) -> [usiz
 
 /// One process's access to the cache of one group.
 pub struct Caching {
-    /// The sizes of its two caches, and what sets their names apart from those of other groups.
+    /// The size of its cache of newest rows, and what sets its caches' names apart from those of other groups.
     bytes: usize,
-    past_bytes: usize,
     salt: u64,
     opened: Mutex<Opened<Cache>>,
-    /// The cache of rows as of a time.
-    past_rows: Mutex<Opened<VersionCache>>,
+    /// The size of the cache of rows as of a time, and that cache.
+    past_rows: Mutex<(usize, Opened<VersionCache>)>,
     /// A moving average of large requests' hit rate, in thousandths. It starts high, so that the
     /// cache gets tried.
     hit_share: AtomicU32,
@@ -210,15 +276,14 @@ impl Caching {
     }
 
     fn new(group: TableId, [bytes, past_bytes]: [usize; 2]) -> Self {
-        let (salt, (opened, past_rows, is_on_device, usual, counting)) =
+        let (salt, (opened, is_on_device, usual, counting)) =
             (mix((group.0 ^ TableId::ROWS.0).into()), Default::default());
         let hit_share = 1000.into();
         Self {
             bytes,
-            past_bytes,
             salt,
             opened,
-            past_rows,
+            past_rows: Mutex::new((past_bytes, Opened::default())),
             hit_share,
             is_on_device,
             usual,
@@ -262,23 +327,15 @@ impl Caching {
         if schema.all_rules().any(|it| it.drop_idle && it.window < longest) {
             return None;
         }
-        lock(&self.past_rows).get(
-            reading,
-            lookups,
-            (VersionCache::newest, VersionCache::use_huge_pages),
-            |name| {
-                if self.is_on_device {
-                    return VersionCache::on_device(self.past_bytes, schema.row_bytes()).ok()?;
-                }
-                let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
-                VersionCache::open(
-                    options.share_cache.then_some(name),
-                    self.past_bytes,
-                    schema.row_bytes(),
-                )
+        let (bytes, opened) = &mut *lock(&self.past_rows);
+        opened.get(reading, lookups, (VersionCache::newest, VersionCache::use_huge_pages), |name| {
+            if self.is_on_device {
+                return VersionCache::on_device(*bytes, schema.row_bytes()).ok()?;
+            }
+            let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
+            VersionCache::open(options.share_cache.then_some(name), *bytes, schema.row_bytes())
                 .ok()?
-            },
-        )
+        })
     }
 
     /// The cache, if it is open and the next request is likely to look in it.
@@ -317,6 +374,30 @@ mod tests {
         let sizes =
             [x, added, x].map(|it| caches.of((it, Dtype::Float32), &schema, &options).bytes);
         assert_eq!(sizes, [1000, 500, 500]);
+    }
+
+    #[test]
+    fn the_group_whose_past_rows_would_save_most_gets_most_of_the_room_on_the_whole_host() {
+        let [x, other] = [TableId::ROWS, TableId(9)];
+        let graph = GraphId(std::process::id().into());
+        let schema = Schema::plain(graph, 1, 8, Dtype::Float32).with_node_type(|nodes| {
+            nodes.groups.push(Group { table: other, ..nodes.groups[0].clone() });
+        });
+        let options =
+            Options { cache_bytes: Some(16 << 20), share_cache: true, ..Options::default() };
+        let [one, another] = [Caches::default(), Caches::default()];
+        let mebibytes = |caches: &Caches| {
+            [x, other].map(|it| {
+                lock(&caches.of((it, Dtype::Float32), &schema, &options).past_rows).0 >> 20
+            })
+        };
+        assert_eq!([mebibytes(&one), mebibytes(&another)], [[8, 8]; 2]);
+        one.divide_past(Some(&|group, bytes| bytes as u64 / if group == x { 50 } else { 5 }));
+        another.divide_past(None);
+        assert_eq!([mebibytes(&one), mebibytes(&another)], [[1, 15]; 2]);
+        // Now each needs just its half.
+        (0..3).for_each(|_| another.divide_past(Some(&|_, bytes| bytes.min(8 << 20) as u64)));
+        assert_eq!(mebibytes(&one), [8, 8]);
     }
 
     #[test]

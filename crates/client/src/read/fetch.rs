@@ -97,6 +97,7 @@ impl Fetcher {
         let Self { buffers, spaces, joined } = self;
         let mut sections = filling::deal(session, wants, spaces)?;
         let remote = if rules.just_before { Vec::new() } else { session.remote_partitions() };
+        filling::divide_caches(session, (wants, &sections, spaces), &remote);
         let (mut lookouts, mut fetched, halftime) = (Vec::new(), Vec::new(), session.halftime());
         for (want, section, Workspace { pieces, .. }) in izip!(wants, &mut sections, &*spaces) {
             let caching = || session.caching_of(section.table, section.schema.dtype());

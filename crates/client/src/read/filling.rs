@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use itertools::izip;
 use shoal_cache::{Cache, DeviceSlots, Output, Piece, Price, VersionCache, Visit};
 use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
@@ -12,13 +13,14 @@ use shoal_protocol::columns::Table;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, PartitionId, TableId, Time};
 
+use super::hot::Demand;
 use super::invalidations::Invalidations;
 use super::past_rows::{Past, PastRows};
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::tables::{self, Joined};
 use super::task::{Section, Task};
-use crate::caching::Caching;
+use crate::caching::{Caching, LARGE_REQUEST};
 use crate::process::lock;
 
 /// The ids of some nodes of one type, and perhaps their rows in one group.
@@ -101,6 +103,28 @@ pub fn deal(
     // A partition must confirm the epoch even if all its rows come from a cache.
     spaces[..wants.len()].iter().for_each(|it| session.touch(&it.pieces.nodes));
     Ok(sections)
+}
+
+/// Gives the groups' caches of past rows the sizes that suit such requests as this, whose `remote` partitions would use them.
+pub fn divide_caches(
+    session: &Session,
+    (wants, sections, spaces): (&[Want], &[Section], &[Workspace]),
+    remote: &[PartitionId],
+) {
+    let all = izip!(wants, sections, spaces).filter(|it| it.0.work == Work::Rows);
+    let all =
+        all.filter_map(|(want, section, space)| Some((section, &space.pieces, want.as_of?.times)));
+    let Some((first, ..)) = all.clone().find(|it| it.1.count(remote) > 0) else { return };
+    // The caches are divided once any has been asked for.
+    session.caching_of(first.table, first.schema.dtype());
+    let is_large = all.clone().map(|it| it.1.count(remote)).sum::<usize>() >= LARGE_REQUEST;
+    let demands = Vec::from_iter(all.filter(|_| is_large).map(|(section, pieces, times)| {
+        (section.table, Demand::of((pieces, remote), &section.schema, times))
+    }));
+    let saved = |group, bytes| {
+        demands.iter().filter(|it| it.0 == group).map(|it| it.1.saved_by(bytes)).sum()
+    };
+    session.process.caches.divide_past(is_large.then_some(&saved));
 }
 
 /// Where some partitions' rows are looked for before they are fetched.

@@ -7,10 +7,10 @@
 //! A node is also hot if the batch has it several times, which finds popular nodes that were written after the import too.
 //! Those are counted only for as long as that pays. journal/hot-rows.md and journal/mirror.md have the measurements.
 
-use shoal_cache::{Shelf, Version};
+use shoal_cache::{Shelf, Version, VersionCache};
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
-use shoal_types::{Handle, PartitionId, Schema, Time};
+use shoal_types::{Handle, NodeId, PartitionId, Schema, Time};
 
 use super::pieces::Pieces;
 use crate::options::Deadline;
@@ -20,6 +20,8 @@ use crate::thrift::Thrift;
 const FEW_ROWS: usize = 8192;
 /// About this many times are sampled to count a request's steps.
 const SAMPLES: usize = 64;
+/// About this many rows are sampled to tell what a cache would save.
+const DEMAND_SAMPLES: usize = 512;
 /// A request with no more steps than this is taken to be of a reader that moves forward through time.
 const FEW_STEPS: usize = 2;
 /// This many times as many rows are low as the cache has room for. Their scores decide which of them stay.
@@ -47,11 +49,7 @@ impl Spread {
         self.settled.extend(times.iter().map(|&it| if it < clock { it } else { Time::MAX }));
         self.floors.clear();
         self.floors.extend(times.iter().map(|&time| step.floor(time)));
-        let stride = times.len().div_ceil(SAMPLES).max(1);
-        let mut steps = Vec::from_iter(self.floors.iter().skip(stride / 2).step_by(stride));
-        steps.sort_unstable();
-        steps.dedup();
-        self.steps = steps.len().max(1);
+        self.steps = count_steps(schema, times);
     }
 
     /// The times, as the cache wants them.
@@ -84,16 +82,71 @@ impl Spread {
         if rows <= FEW_ROWS {
             return Rule { low_below: vec![u64::MAX; count], repeats: None, rows };
         }
-        let weight = |at: usize| (pieces.nodes[at].len() as f64).powi(2);
-        let total: f64 = partitions.iter().map(|it| weight(it.index())).sum();
-        // A partition's handles are as far apart as there are partitions.
-        let handles = OVERBOOKING * (cached * count) as f64 / self.steps as f64;
+        let nodes = OVERBOOKING * cached as f64 / self.steps as f64;
         Rule {
-            low_below: (0..count).map(|at| (handles * weight(at) / total) as u64).collect(),
+            low_below: parts((pieces, partitions)).map(|part| (nodes * part) as u64).collect(),
             // A popular node has another version in nearly every step.
             repeats: thrift.is_due().then(|| (2 + self.steps / 3).min(u8::MAX.into()) as u8),
             rows,
         }
+    }
+}
+
+/// How many steps a sample of these times has.
+fn count_steps(schema: &Schema, times: &[Time]) -> usize {
+    let (step, stride) = (schema.row_steps(), times.len().div_ceil(SAMPLES).max(1));
+    let sample = times.iter().skip(stride / 2).step_by(stride);
+    let mut steps = Vec::from_iter(sample.map(|&time| step.floor(time)));
+    steps.sort_unstable();
+    steps.dedup();
+    steps.len().max(1)
+}
+
+/// For each partition, how many of its handles become low for each node that the cache has room for.
+fn parts((pieces, partitions): (&Pieces, &[PartitionId])) -> impl Iterator<Item = f64> {
+    let weight = |at: usize| (pieces.nodes[at].len() as f64).powi(2);
+    let (count, total) =
+        (pieces.nodes.len(), partitions.iter().map(|it| weight(it.index())).sum::<f64>());
+    // A partition's handles are as far apart as there are partitions.
+    (0..count).map(move |at| count as f64 * weight(at) / total)
+}
+
+/// What a cache could save of the rows that a request wants of one group.
+pub struct Demand {
+    row_bytes: usize,
+    /// For a sample of the rows, how many a cache must have room for to keep that one.
+    ranks: Vec<f64>,
+    /// How many rows each of those stands for.
+    stride: usize,
+}
+
+impl Demand {
+    /// That of the rows in these `partitions`.
+    pub fn of(
+        (pieces, partitions): (&Pieces, &[PartitionId]),
+        schema: &Schema,
+        times: &[Time],
+    ) -> Self {
+        let (parts, steps) =
+            (Vec::from_iter(parts((pieces, partitions))), count_steps(schema, times));
+        let (stride, mut ranks, mut at) =
+            (pieces.count(partitions) / DEMAND_SAMPLES + 1, Vec::new(), 0);
+        for partition in partitions.iter().map(|it| it.index()) {
+            let nodes = &pieces.nodes[partition];
+            while let Some(node) = nodes.get(at) {
+                ranks.push(node.0 as f64 * steps as f64 / parts[partition]);
+                at += stride;
+            }
+            at -= nodes.len();
+        }
+        Self { row_bytes: schema.row_bytes(), ranks, stride }
+    }
+
+    /// About how many bytes a cache of this size would save, once it was warm.
+    pub fn saved_by(&self, cache_bytes: usize) -> u64 {
+        let room = VersionCache::rows_in(cache_bytes, self.row_bytes) as f64;
+        let hits = self.stride * self.ranks.iter().filter(|&&rank| rank < room).count();
+        (hits * (size_of::<NodeId>() + self.row_bytes)) as u64
     }
 }
 
@@ -226,6 +279,24 @@ impl Sieve {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_demand_tells_how_many_rows_a_cache_would_have() -> Result<(), Error> {
+        let deadline = &Deadline::new(&crate::Call::default(), &crate::Options::default());
+        let (mut random, mut pieces) = (fastrand::Rng::with_seed(1), Pieces::default());
+        let nodes = Vec::from_iter(
+            (0..50_000).map(|_| Handle(1e6_f64.powf(random.f64()) as u64 * 4 + random.u64(..4))),
+        );
+        pieces.deal(4, (0..).zip(nodes.iter().copied()), deadline)?;
+        let schema = Schema::plain(shoal_types::GraphId(1), 4, 32, shoal_types::Dtype::Float32);
+        let demand = Demand::of((&pieces, &[0, 1, 2, 3].map(PartitionId)), &schema, &[5]);
+        for bytes in [1 << 16, 1 << 20, 1 << 24, 1 << 30] {
+            let room = VersionCache::rows_in(bytes, schema.row_bytes()) as u64;
+            let hits = nodes.iter().filter(|it| it.0 < room).count() as u64;
+            assert!((demand.saved_by(bytes) / 136).abs_diff(hits) < 4000);
+        }
+        Ok(())
+    }
 
     #[test]
     fn low_handles_and_repeated_nodes_are_hot_and_no_row_is_lost() {
