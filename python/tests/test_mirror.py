@@ -59,6 +59,27 @@ def test_a_trainer_at_home_fetches_only_what_changed_and_its_host_shares_that(st
     assert fetched_rows(cluster.connect(same_host=False, cache_bytes=cache_bytes), 3) < 10
 
 
+def test_shuffled_seeds_give_the_room_to_the_type_whose_rows_they_meet_again(start_cluster):
+    cluster, random = start_cluster(1), np.random.default_rng(0)
+    counts, dim = {"account": 200_000, "shop": 4_000}, 32
+    nodes = {
+        name: {"id": np.arange(count), "x": random.random((count, dim), np.float32)}
+        for name, count in counts.items()
+    }
+    dst = np.arange(counts["account"])
+    src, time = random.integers(counts["shop"], size=len(dst)), 9 * DAY * (dst == 0)
+    edges = {("shop", "serves", "account"): {"src": src, "dst": dst, "time": time}}
+    plain = shoal.import_graph(cluster.address, nodes, edges, time="time", row_step=DAY)
+    # This has room for all shops. By the square roots of the types' sizes, they would get an eighth of it.
+    trainer = cluster.connect(same_host=False, cache_bytes=256 * counts["shop"])
+    for _ in range(3):
+        seeds = ("account", random.choice(dst, 30_000, replace=False))
+        when = np.full(30_000, DAY + 3)
+        batch, right = (it.sample(seeds, [1], input_time=when) for it in (trainer, plain))
+        assert all((batch[name].x == right[name].x).all() for name in counts)
+    assert batch.stats["rows_from_cache"] > 0.95 * len(batch["shop"].n_id) > 25_000
+
+
 class Story:
     """A typed graph with string ids, into which two feeds and a backfill write."""
 

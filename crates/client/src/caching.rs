@@ -2,7 +2,7 @@
 //! and is mostly bypassed while its hit rate is too low.
 //!
 //! Each group of features has a cache of its own, so writes to one evict nothing from another. The groups divide
-//! the cache's size among them. For past rows, one group may be *favoured* with most of it, if the requests would gain by that.
+//! the cache's size among them. For past rows, [the requests decide](crate::past_room) how.
 //!
 //! Trainers find their shared cache by a name that is made from the graph's history, so an election
 //! does not change it. After a restore from disk images, which nobody can detect at the time, the cache
@@ -14,11 +14,12 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use shoal_cache::{Agreement, Cache, Favour, Newest, VersionCache};
+use shoal_cache::{Agreement, Cache, Newest, VersionCache};
 use shoal_protocol::history::Lineage;
 use shoal_types::{Dtype, Epoch, Group, Schema, TableId, mix};
 
 use crate::options::Options;
+use crate::past_room::{PastRoom, Savings};
 use crate::process::lock;
 use crate::thrift::Thrift;
 use crate::usual_rows::UsualRows;
@@ -38,9 +39,6 @@ pub const LARGE_REQUEST: usize = 20_000;
 const USELESS: u32 = 40;
 /// A useless cache still sees one large request in this many, in case things change.
 const TRIED_ONCE_IN: u32 = 16;
-
-/// Beside a favoured group's own room, the groups divide the size of the cache divided by this.
-const UNFAVOURED_SHARE: usize = 8;
 
 /// The cache of newest rows or that of past rows. Each is opened when it is first needed.
 struct Opened<C> {
@@ -126,16 +124,8 @@ pub struct Caches(Mutex<Groups>);
 #[derive(Default)]
 struct Groups {
     all: BTreeMap<(TableId, u8), Arc<Caching>>,
-    /// The size of all caches together, and those of the groups that divide it.
-    bytes: usize,
-    sizes: BTreeMap<TableId, u64>,
-    /// The name of the choice that the host's trainers share, and that choice once it has been needed.
-    name: Option<u64>,
-    favour: Option<Option<Favour>>,
+    past_room: PastRoom,
 }
-
-/// About how many bytes of a request a group's cache would save, given its size.
-pub type Savings<'a> = dyn Fn(TableId, usize) -> u64 + 'a;
 
 impl Caches {
     /// The imported groups, and the added ones that this process has read, divide the memory in proportion to
@@ -162,58 +152,32 @@ impl Caches {
         let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(total, options));
         // A read that began with an older schema leaves the newer groups to be opened again.
         all.retain(|own, _| *own == key || schema.group_of(own.0).is_some());
+        let [newest, past] = shares(bytes, &sizes);
         for (&(table, _), caching) in all.iter_mut() {
-            let shares = shares(bytes, &sizes, table);
-            if shares[0] != caching.bytes {
-                *caching = Arc::new(Caching::new(table, shares));
+            let bytes = newest.get(&table).copied().unwrap_or(0);
+            if bytes != caching.bytes {
+                *caching = Arc::new(Caching::new(table, [bytes, 0]));
             }
         }
-        if (bytes, &sizes) != (groups.bytes, &groups.sizes) {
-            let name = sizes
-                .values()
-                .fold(mix(schema.graph.0) ^ bytes as u64, |name, size| mix(name) ^ size);
-            (groups.name, groups.favour) = (options.share_cache.then_some(name), None);
-            (groups.bytes, groups.sizes) = (bytes, sizes);
-        }
+        groups.past_room.set(past, options.share_cache.then_some(schema.graph.0));
         groups.resize_past();
         groups.all[&key].clone()
     }
 
-    /// Follows the host's choice of a favoured group, after letting a large request's `savings` bear on it.
+    /// Gives the caches of past rows the sizes that the host's trainers agree on. A large request's `savings` bear on those.
     pub fn divide_past(&self, savings: Option<&Savings>) {
-        let groups = &mut *lock(&self.0);
-        if groups.sizes.len() <= 1 || groups.bytes == 0 {
-            return;
+        let mut groups = lock(&self.0);
+        if groups.past_room.follow(savings) {
+            groups.resize_past();
         }
-        groups.favour.get_or_insert_with(|| Favour::open(groups.name).ok());
-        if let (Some(Some(favour)), Some(savings)) = (&groups.favour, savings) {
-            let saved = |group, favoured| savings(group, groups.past_bytes(group, favoured));
-            let (all, other) = (groups.sizes.keys().copied(), Some(TableId(u32::MAX)));
-            let [even, unfavoured] =
-                [None, other].map(|it| all.clone().map(|group| saved(group, it)).sum::<u64>());
-            let each =
-                all.map(|it| (Some(it), unfavoured - saved(it, other) + saved(it, Some(it))));
-            favour.weigh(
-                &Vec::from_iter([(None, even)].into_iter().chain(each)),
-                groups.bytes as u64,
-            );
-        }
-        groups.resize_past();
     }
 }
 
 impl Groups {
-    fn past_bytes(&self, group: TableId, favoured: Option<TableId>) -> usize {
-        let divided = if favoured.is_some() { self.bytes / UNFAVOURED_SHARE } else { self.bytes };
-        let own = if favoured == Some(group) { self.bytes - divided } else { 0 };
-        own + shares(divided, &self.sizes, group)[1]
-    }
-
     /// Closes each cache of past rows that does not have its size.
     fn resize_past(&self) {
-        let favoured = self.favour.iter().flatten().find_map(Favour::group);
         for (&(group, _), caching) in &self.all {
-            let (bytes, mut past) = (self.past_bytes(group, favoured), lock(&caching.past_rows));
+            let (bytes, mut past) = (self.past_room.bytes(group), lock(&caching.past_rows));
             if past.0 != bytes {
                 *past = (bytes, Opened::default());
             }
@@ -237,15 +201,15 @@ fn sizes(schema: &Schema, counts: impl Fn(&Group) -> bool) -> BTreeMap<TableId, 
         .collect()
 }
 
-/// A group's share of `bytes` for its newest rows, which is in proportion to its size, and that for its past rows.
+/// Each group's share of `bytes` for its newest rows, which is in proportion to its size, and its usual share for its past rows.
 ///
 /// A batch as of a time has a popular node once for each subgraph, so a small type has far more than its part of the
 /// rows. That share therefore goes by the square root of the size.
-fn shares(bytes: usize, sizes: &BTreeMap<TableId, u64>, group: TableId) -> [usize; 2] {
+fn shares(bytes: usize, sizes: &BTreeMap<TableId, u64>) -> [BTreeMap<TableId, usize>; 2] {
     [std::convert::identity, u64::isqrt].map(|weigh: fn(u64) -> u64| {
-        let own = sizes.get(&group).copied().map_or(0, weigh);
-        let total: u64 = sizes.values().copied().map(weigh).sum();
-        (bytes as u128 * u128::from(own) / u128::from(total.max(1))) as usize
+        let total = u128::from(sizes.values().copied().map(weigh).sum::<u64>().max(1));
+        let share = |size| (bytes as u128 * u128::from(weigh(size)) / total) as usize;
+        sizes.iter().map(|(&group, &size)| (group, share(size))).collect()
     })
 }
 
@@ -272,7 +236,8 @@ impl Caching {
     pub fn on_device(schema: &Schema, (group, reads): (TableId, &[TableId]), bytes: usize) -> Self {
         let sizes = sizes(schema, |it| reads.contains(&it.table));
         let bytes = bytes.min(useful_bytes(sizes.values().sum()) as usize);
-        Self { is_on_device: true, ..Self::new(group, shares(bytes, &sizes, group)) }
+        let shares = shares(bytes, &sizes).map(|it| it.get(&group).copied().unwrap_or(0));
+        Self { is_on_device: true, ..Self::new(group, shares) }
     }
 
     fn new(group: TableId, [bytes, past_bytes]: [usize; 2]) -> Self {
@@ -397,6 +362,7 @@ mod tests {
         assert_eq!([mebibytes(&one), mebibytes(&another)], [[1, 15]; 2]);
         // Now each needs just its half.
         (0..3).for_each(|_| another.divide_past(Some(&|_, bytes| bytes.min(8 << 20) as u64)));
+        one.divide_past(None);
         assert_eq!(mebibytes(&one), [8, 8]);
     }
 

@@ -59,6 +59,7 @@ mod net;
 mod options;
 mod pacing;
 mod pairs;
+mod past_room;
 mod process;
 mod progress;
 mod read;
