@@ -144,6 +144,12 @@ def watch(play: Callable[[list[Steps]], None]) -> Seen:
     return Seen(loops)
 
 
+def meet(store: dist.Store, name: str, rank: int, ranks: int) -> None:
+    """Waits for all ranks, without a collective."""
+    store.set(f"{name}/{rank}", "")
+    store.wait([f"{name}/{other}" for other in range(ranks)], 10 * PATIENCE)
+
+
 def run_rank(rank: int, ranks: int, address: str, port: int, scripts: list[Any]) -> list[Seen]:
     warnings.simplefilter("ignore")
     torch.set_num_threads(1)
@@ -153,9 +159,10 @@ def run_rank(rank: int, ranks: int, address: str, port: int, scripts: list[Any])
     shared = dist.TCPStore("127.0.0.1", port, timeout=PATIENCE)
     for number, script in enumerate(scripts):
         store = dist.PrefixStore(str(number), shared)
-        store.set(f"ready/{rank}", "")
-        store.wait([f"ready/{other}" for other in range(ranks)], 10 * PATIENCE)
+        meet(store, "ready", rank, ranks)
         dist.init_process_group("gloo", store=store, world_size=ranks, rank=rank, timeout=PATIENCE)
+        # A rank that left the group at once would fail another that is still connecting to it.
+        meet(store, "joined", rank, ranks)
         if isinstance(script, several.Script):
             seen.append(watch(partial(several.play, script, graph)))
         else:

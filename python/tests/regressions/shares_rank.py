@@ -806,6 +806,9 @@ def a_store_that_outlives_the_ranks():
 def join(name):
     prefixed = dist.PrefixStore(name, store)
     dist.init_process_group("gloo", store=prefixed, world_size=ranks, rank=rank)
+    # A rank that left the group at once would fail another that is still connecting to it.
+    prefixed.set(f"joined/{rank}", "")
+    prefixed.wait([f"joined/{other}" for other in range(ranks)])
 
 
 store = dist.TCPStore("127.0.0.1", int(port), ranks, is_master=rank == 0)
