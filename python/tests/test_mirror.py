@@ -70,7 +70,7 @@ def test_shuffled_seeds_give_the_room_to_the_type_whose_rows_they_meet_again(sta
     src, time = random.integers(counts["shop"], size=len(dst)), 9 * DAY * (dst == 0)
     edges = {("shop", "serves", "account"): {"src": src, "dst": dst, "time": time}}
     plain = shoal.import_graph(cluster.address, nodes, edges, time="time", row_step=DAY)
-    # This has room for all shops. By the square roots of the types' sizes, they would get an eighth of it.
+    # This has room for all shops, whose usual share is an eighth of it.
     trainer = cluster.connect(same_host=False, cache_bytes=256 * counts["shop"])
     for _ in range(3):
         seeds = ("account", random.choice(dst, 30_000, replace=False))

@@ -76,9 +76,9 @@ pub fn put_rows(out: &mut Vec<u8>, ids: &[NodeId], rows: &[u8]) {
 pub fn take_rows(
     body: &[u8],
     (count, row_bytes): (usize, usize),
-    mut take: impl FnMut(&[[u8; 8]], &[u8]),
+    take: impl FnMut(&[[u8; 8]], &[u8]),
 ) -> Result<(), Malformed> {
-    take_with(Kernel::best(), body, (count, row_bytes), &mut take)
+    take_with(Kernel::best(), body, (count, row_bytes), take)
 }
 
 /// Working memory of one thread. A chunk's size limits it.
@@ -180,7 +180,7 @@ fn take_with(
     kernel: Kernel,
     mut body: &[u8],
     (count, row_bytes): (usize, usize),
-    take: &mut dyn FnMut(&[[u8; 8]], &[u8]),
+    mut take: impl FnMut(&[[u8; 8]], &[u8]),
 ) -> Result<(), Malformed> {
     if !(1..=MAX_ROW_BYTES).contains(&row_bytes) {
         return Err(Malformed("rows of another width"));

@@ -20,7 +20,7 @@ fn plain(ids: &[NodeId], rows: &[u8]) -> Vec<u8> {
 /// The plain body that a coded one stands for.
 fn decoded(kernel: Kernel, body: &[u8], shape: (usize, usize)) -> Result<Vec<u8>, Malformed> {
     let mut all = Vec::new();
-    let outcome = take_with(kernel, body, shape, &mut |ids, rows| {
+    let outcome = take_with(kernel, body, shape, |ids, rows| {
         assert_eq!(rows.len(), ids.len() * shape.1);
         all.extend(ids.iter().zip(rows.chunks(shape.1)).flat_map(|(id, row)| [id, row].concat()));
     });
@@ -124,7 +124,7 @@ fn speed() {
             body.clear();
             put_with(kernel, &mut body, &ids, &rows);
         });
-        let taking = rate(&mut || take_with(kernel, &body, (217, 256), &mut |_, _| ()).unwrap());
+        let taking = rate(&mut || take_with(kernel, &body, (217, 256), |_, _| ()).unwrap());
         let share = body.len() as f64 / (217.0 * 264.0);
         println!("kernel {}: {putting:.1} and {taking:.1} GB/s, {share:.4}", kernel as u8);
     }
