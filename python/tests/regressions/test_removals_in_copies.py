@@ -226,6 +226,18 @@ def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(
         cluster.must("swap", "default", "next")
 
 
+def test_a_copy_may_lack_the_erased_edges_of_a_node_that_has_a_tie(servers: Make) -> None:
+    cluster = servers(1).up()
+    graph = three_payments(cluster)
+    graph.erase([3], wait=False)
+    graph.set_feeds(["payments", "chargebacks"], idle_after="1h")
+    copy(cluster)
+    for name in "default", "next":
+        ingest(cluster, name, "payments", {"src": 1, "dst": 2, "ts": 5})
+        ingest(cluster, name, "chargebacks", chargeback(2, 5))
+    cluster.must("swap", "default", "next")
+
+
 def test_a_copy_may_be_ahead_with_ties_and_erasures(servers: Make) -> None:
     cluster = servers(1).up()
     three_payments(cluster)

@@ -432,7 +432,7 @@ impl View {
                 let marks = it.marks.get(slot).into_iter().flat_map(|it| it.after(self.when.clock));
                 let all = holes.chain(marks.map(|it| (it.place, it.removed_at)));
                 let mut all = Vec::from_iter(all.filter(|(place, _)| place.0 >= since));
-                all.sort_unstable();
+                all.sort_unstable_by_key(|&(place, at)| (place, at < Time::MAX, at));
                 all.dedup_by_key(|it| it.0);
                 let times = Vec::from_iter(all.into_iter().map(|(place, at)| (place.0, at)));
                 (!times.is_empty()).then(|| (self.nodes().slots.id(slot), times))

@@ -57,17 +57,20 @@ impl Gateway {
             if ids.is_empty() {
                 continue;
             }
-            // The heir is asked last, since either may be taking writes.
-            let lost = own.losses(here, &ids, None).await?;
-            let (all, early) = tokio::try_join!(
-                heir.losses(there, &ids, None),
-                heir.losses(there, &ids, Some(floor))
+            // Either may have erased edges that the other has not, or never had. So those count only on the greater side.
+            // The heir is asked last, since both may be taking writes.
+            let (removed, lost) = tokio::try_join!(
+                own.losses(here, &ids, Some(Time::MAX)),
+                own.losses(here, &ids, None)
+            )?;
+            let (early, all) = tokio::try_join!(
+                heir.losses(there, &ids, Some(floor)),
+                heir.losses(there, &ids, None)
             )?;
             let is_within = |some: &BTreeMap<_, u64>, others: &BTreeMap<_, u64>| {
-                let mut counted = some.iter().filter(|it| *it.1 < u64::MAX);
-                counted.all(|(id, &count)| count <= others.get(id).copied().unwrap_or(0))
+                some.iter().all(|(id, &count)| count <= others.get(id).copied().unwrap_or(0))
             };
-            if !(is_within(&lost, &all) && is_within(&early, &lost)) {
+            if !(is_within(&removed, &all) && is_within(&early, &lost)) {
                 return Ok(false);
             }
         }

@@ -315,7 +315,7 @@ pub(crate) struct Tied {
 shoal_wire::message! { Tied { 1: among, 2: most } }
 
 /// Asks how many of these entries each of some nodes has lost `before` a time. They are ascending. Those that have lost
-/// none are left out, and one that has been erased has lost any number.
+/// none are left out. Without that time erased entries count too, and an erased node has lost any number.
 #[derive(Clone)]
 pub(crate) struct Losses {
     pub among: Entries,
