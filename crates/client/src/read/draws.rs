@@ -1,11 +1,16 @@
-//! Samples the neighbors for one hop, along all its relations in one round, and puts the servers' answers back in the order of the nodes.
+//! Samples the neighbors for one hop, along all its relations in one round.
+//!
+//! The answers stay in the order in which they came. Each node only notes where its own is, so no edge is moved
+//! until it goes into the batch.
 
-use shoal_memory::{fetch_ahead, fetched_ahead};
-use shoal_protocol::Error;
+use std::ops::Range;
+
+use prefetch_index::prefetch_index;
+use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{self, Work};
-use shoal_types::{Handle, Owners};
+use shoal_protocol::{Error, edge_data};
+use shoal_types::{Fanout, Handle, Schema};
 
-use super::edge_values::EdgeCollector;
 use super::erased::has_blank;
 use super::hubs::run_or_page;
 use super::session::{Session, Stop};
@@ -13,44 +18,64 @@ use super::task::{Chunk, Section, Sink, Task};
 
 /// Most nodes of a batch's last hop have drawn no more neighbors than this.
 const FEW_NEIGHBORS: usize = 8;
+/// The most neighbors in a [stretch](Draws::in_stretches).
+pub const STRETCH: usize = 1024;
+/// While lists are noted, the place of the one this many ahead is prefetched.
+const LISTS_AHEAD: usize = 32;
+/// While a list is read, the neighbor this many after its first is prefetched. The same partition's next lists are there.
+const NEIGHBORS_AHEAD: usize = 32;
 
-/// One relation's sampled neighbors of one hop, for each partition, in the order in which its nodes were sent.
+/// The edges that have been drawn along one relation, in no particular order.
 #[derive(Default)]
-pub struct Draws(pub Vec<Drawn>);
-
-#[derive(Default)]
-pub struct Drawn {
-    pub counts: Vec<u32>,
+pub struct Draws {
+    /// By the place of each node, where its edges are.
+    pub lists: Vec<List>,
     pub neighbors: Vec<Handle>,
+    /// The bytes of the edges' times, attributes and ids.
+    pub columns: [Vec<u8>; 3],
+    /// How many edges the lists have together.
+    edges: usize,
+    /// Working memory.
+    counts: Vec<u32>,
 }
 
-/// Has the servers sample one hop's neighbors, for a batch that has `earlier` edges so far. Each of the task's
-/// sections has its place in `outputs`.
+/// The edges of one node, which lie side by side.
+#[derive(Clone, Copy, Default)]
+pub struct List {
+    pub start: u32,
+    pub count: u32,
+}
+
+impl List {
+    pub fn edges(self) -> Range<usize> {
+        self.start as usize..self.start as usize + self.count as usize
+    }
+}
+
+/// How many edges some lists have together.
+pub fn edges_of(lists: &[List]) -> usize {
+    lists.iter().map(|it| it.count as usize).sum()
+}
+
+/// Has the servers sample one hop's neighbors, for a batch that has `earlier` edges so far. The task's nodes have
+/// these `places`, and each of its sections has its own among the `outputs`, which must have a list for each place.
 pub fn fetch(
     session: &mut Session,
-    task: Task,
+    (task, places): (Task, &[Vec<u32>]),
     earlier: usize,
-    outputs: &mut [(&mut Draws, &mut EdgeCollector)],
+    outputs: &mut [&mut Draws],
 ) -> Result<(), Stop> {
-    outputs.iter_mut().for_each(|(draws, _)| draws.clear(session.schema.partitions));
     let most = task.sections.iter().map(|it| session.focus.most_edges(&it.schema)).min();
     let room = most.unwrap_or(0).saturating_sub(earlier);
     let (sections, mut total, mut has_blanks) = (task.sections, 0, false);
     let sink: &mut Sink = &mut |Chunk { partition, section, nodes, body, .. }| {
-        let (Section { schema, work, .. }, (draws, values)) =
-            (&sections[section], &mut outputs[section]);
+        let Section { schema, work, .. } = &sections[section];
         // Once the batch is over its limit of edges, further answers are thrown away as they come.
         let (Work::Draw { fanout, .. }, true) = (*work, total <= room) else { return Ok(()) };
-        let Drawn { counts, neighbors } = &mut draws.0[partition.index()];
-        let (lists, before) = (counts.len(), neighbors.len());
-        reads::take_drawn(body, fanout, nodes.len(), counts, neighbors)
-            .and_then(|rest| values.take(schema, partition, rest, neighbors.len() - before))
-            .inspect_err(|_| {
-                counts.truncate(lists);
-                neighbors.truncate(before);
-            })?;
-        total += neighbors.len() - before;
-        has_blanks |= has_blank(&neighbors[before..]);
+        let places = &places[partition.index()][nodes];
+        let neighbors = outputs[section].take((body, places), fanout, schema)?;
+        total += neighbors.len();
+        has_blanks |= has_blank(neighbors);
         Ok(())
     };
     session.in_slices(task, sink, run_or_page)?;
@@ -59,52 +84,128 @@ pub fn fetch(
 }
 
 impl Draws {
-    pub fn clear(&mut self, partitions: u32) {
-        self.0.resize_with(partitions as usize, Drawn::default);
-        for drawn in &mut self.0 {
-            drawn.counts.clear();
-            drawn.neighbors.clear();
-        }
+    pub fn clear(&mut self) {
+        self.lists.clear();
+        self.neighbors.clear();
+        self.columns.iter_mut().for_each(Vec::clear);
+        self.edges = 0;
     }
 
-    /// How many edges were drawn.
+    /// Gives an empty list to each of the first so many places that has none.
+    pub fn extend_to(&mut self, places: usize) {
+        self.lists.resize(places, List::default());
+    }
+
+    /// How many edges the lists have together.
     pub fn edges(&self) -> usize {
-        self.0.iter().map(|drawn| drawn.neighbors.len()).sum()
+        self.edges
     }
 
-    /// Returns a cursor that gives the sampled neighbors in the order that the nodes had before they
-    /// were grouped by partition.
-    pub fn merged(&self) -> Merged<'_> {
-        let left = self.0.iter().map(|drawn| (&drawn.counts[..], &drawn.neighbors[..])).collect();
-        Merged { owners: Owners::new(self.0.len() as u32), left }
-    }
-}
-
-/// What is left of each partition's counts and neighbors.
-pub struct Merged<'a> {
-    owners: Owners,
-    left: Vec<(&'a [u32], &'a [Handle])>,
-}
-
-impl Merged<'_> {
-    /// Appends what was sampled for the next `nodes`: the number of neighbors of each, and those
-    /// neighbors.
-    pub fn take(&mut self, nodes: &[Handle], counts: &mut Vec<u32>, neighbors: &mut Vec<Handle>) {
-        for node in fetched_ahead(nodes) {
-            let (counts_left, left) = &mut self.left[self.owners.of(node).index()];
-            fetch_ahead(counts_left, 0);
-            fetch_ahead(left, 0);
-            let count = *counts_left.split_off_first().expect("a round answers for every node");
-            counts.push(count);
-            let (count, end) = (count as usize, neighbors.len() + count as usize);
-            fetch_ahead(neighbors, end);
-            // A fixed size is copied without a call to `memcpy`, whose branches on the size are unpredictable.
-            match left.first_chunk::<FEW_NEIGHBORS>().filter(|_| count <= FEW_NEIGHBORS) {
-                Some(few) => neighbors.extend_from_slice(few),
-                None => neighbors.extend_from_slice(&left[..count]),
-            }
-            neighbors.truncate(end);
-            *left = &left[count..];
+    /// Takes a chunk's `body`, which answers for the nodes at some `places`, and returns its neighbors.
+    pub fn take(
+        &mut self,
+        (body, places): (&[u8], &[u32]),
+        fanout: Fanout,
+        schema: &Schema,
+    ) -> Result<&[Handle], Malformed> {
+        let Self { lists, neighbors, columns, edges, counts } = self;
+        let first = neighbors.len();
+        counts.clear();
+        reads::take_drawn(body, fanout, places.len(), counts, neighbors)
+            .and_then(|rest| edge_data::take_drawn(rest, neighbors.len() - first, schema, columns))
+            .inspect_err(|_| neighbors.truncate(first))?;
+        let (lists, mut start) = (&mut lists[..], first as u32);
+        for (at, (&place, &count)) in places.iter().zip(&*counts).enumerate() {
+            prefetch_index(&*lists, *places.get(at + LISTS_AHEAD).unwrap_or(&place) as usize);
+            lists[place as usize] = List { start, count };
+            start += count;
         }
+        *edges += neighbors.len() - first;
+        Ok(&neighbors[first..])
+    }
+
+    /// Makes copies of some `edges` of `other` the list of a place, which must be empty.
+    pub fn copy_from(
+        &mut self,
+        place: usize,
+        (other, edges): (&Self, impl IntoIterator<Item = usize>),
+        schema: &Schema,
+    ) {
+        let (start, widths) = (self.neighbors.len(), edge_data::widths(schema));
+        for edge in edges {
+            self.neighbors.push(other.neighbors[edge]);
+            for ((to, from), width) in self.columns.iter_mut().zip(&other.columns).zip(widths) {
+                to.extend_from_slice(&from[edge * width..][..width]);
+            }
+        }
+        let count = self.neighbors.len() - start;
+        self.lists[place] = List { start: start as u32, count: count as u32 };
+        self.edges += count;
+    }
+
+    /// Leaves in the lists of some `places` only the neighbors to `keep`.
+    pub fn retain(
+        &mut self,
+        places: Range<usize>,
+        schema: &Schema,
+        mut keep: impl FnMut(Handle) -> bool,
+    ) {
+        let widths = edge_data::widths(schema);
+        for list in &mut self.lists[places] {
+            let mut kept = list.start as usize;
+            for edge in list.edges() {
+                if keep(self.neighbors[edge]) {
+                    self.neighbors[kept] = self.neighbors[edge];
+                    for (column, width) in self.columns.iter_mut().zip(widths) {
+                        column.copy_within(edge * width..(edge + 1) * width, kept * width);
+                    }
+                    kept += 1;
+                }
+            }
+            self.edges -= list.edges().end - kept;
+            list.count = kept as u32 - list.start;
+        }
+    }
+
+    /// Gives `each` the neighbors of the nodes at some `places`, in order, a *stretch* of them at a time. Short lists are
+    /// joined in `room`, so that no loop over a stretch depends on their lengths.
+    #[inline(always)]
+    pub fn in_stretches(
+        &self,
+        places: Range<usize>,
+        room: &mut [Handle; STRETCH],
+        mut each: impl FnMut(&[Handle]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (mut lists, mut long) = (&self.lists[places], &[][..]);
+        while !(lists.is_empty() && long.is_empty()) {
+            let stretch = match long.split_off(..long.len().min(STRETCH)) {
+                Some(some @ [_, ..]) => some,
+                _ => {
+                    let joined;
+                    (joined, long) = self.join(&mut lists, room);
+                    &room[..joined]
+                }
+            };
+            each(stretch)?;
+        }
+        Ok(())
+    }
+
+    /// Takes lists and joins them in `room`. Returns how much of that they fill, and the list that did not fit.
+    #[inline]
+    fn join(&self, lists: &mut &[List], room: &mut [Handle; STRETCH]) -> (usize, &[Handle]) {
+        let (neighbors, mut filled) = (&self.neighbors[..], 0);
+        while let Some(list) = lists.split_off_first() {
+            let (from, count) = (&neighbors[list.start as usize..], list.count as usize);
+            prefetch_index(from, NEIGHBORS_AHEAD);
+            // A fixed size is copied without a call to `memcpy`, whose branches on the size are unpredictable.
+            match room[filled..].first_chunk_mut::<FEW_NEIGHBORS>().zip(from.first_chunk()) {
+                Some((to, few)) if count <= FEW_NEIGHBORS => *to = *few,
+                _ if filled + count > STRETCH => return (filled, &from[..count]),
+                _ => room[filled..][..count].copy_from_slice(&from[..count]),
+            }
+            filled += count;
+        }
+        (filled, &[])
     }
 }

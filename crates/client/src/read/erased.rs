@@ -5,6 +5,7 @@
 //! A replay fails, or leaves the blanks out.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Instant;
 
 use shoal_protocol::Error;
@@ -12,10 +13,10 @@ use shoal_protocol::limits::ERASURE_NOTICE;
 use shoal_scheduler::Wanted;
 use shoal_types::{Epoch, Handle, Schema, TableId};
 
-use super::draws::Drawn;
+use super::draws::Draws;
 use super::reader::Reader;
 use super::session::Stop;
-use super::steps::{Collected, Given, Steps};
+use super::steps::{Given, Steps};
 use crate::process::lock;
 
 /// Which erased nodes a replay goes on without.
@@ -46,22 +47,12 @@ impl Blanks {
         }
     }
 
-    /// Takes the blanks out of what a hop has just drawn along the relation that sees this `schema`.
-    pub fn take_from(&mut self, Collected { draws, values, .. }: &mut Collected, schema: &Schema) {
-        for (partition, Drawn { counts, neighbors }) in draws.0.iter_mut().enumerate() {
-            self.count(schema.relation().source, neighbors);
-            let mut all = neighbors.iter();
-            for count in counts {
-                *count =
-                    all.by_ref().take(*count as usize).filter(|it| !it.is_blank()).count() as u32;
-            }
-            for (column, width) in values.columns(schema, partition) {
-                let drawn = column.split_off(column.len() - neighbors.len() * width);
-                let kept = drawn.chunks(width).zip(&*neighbors).filter(|it| !it.1.is_blank());
-                column.extend(kept.flat_map(|it| it.0));
-            }
-            neighbors.retain(|it| !it.is_blank());
-        }
+    /// Takes the blanks out of what a `frontier` has just drawn along the relation that sees this `schema`.
+    pub fn take_from(&mut self, draws: &mut Draws, frontier: Range<usize>, schema: &Schema) {
+        draws.retain(frontier, schema, |node| {
+            self.count(schema.relation().source, &[node]);
+            !node.is_blank()
+        });
     }
 }
 

@@ -5,8 +5,6 @@
 //! fanout, and keeps a random choice of those that exist. Either way, every set of existing neighbors is equally
 //! likely. A wider draw by weight begins with the picks of a narrower one, so it keeps the first that exist. `docs/draw.md` states the rule.
 
-use std::ops::Range;
-
 use foldhash::HashMap;
 use shoal_protocol::Error;
 use shoal_protocol::columns::Table;
@@ -14,7 +12,6 @@ use shoal_protocol::reads::Work;
 use shoal_types::{Fanout, Handle, TableId, Time, mix};
 
 use super::draws::{self, Draws};
-use super::edge_values::EdgeCollector;
 use super::fetch::Fetcher;
 use super::pieces::Pieces;
 use super::plan::Sampled;
@@ -30,13 +27,6 @@ const SLICE_ENTRIES: u64 = 1 << 21;
 
 /// A node whose neighbors are wanted, with the random seed for its draw and the time of its subgraph.
 pub type Asker = (Handle, u64, Time);
-
-/// One draw for some of the askers.
-#[derive(Default)]
-struct Attempt {
-    draws: Draws,
-    values: EdgeCollector,
-}
 
 /// When the nodes of one type were created, as far as that has been asked.
 struct Creations(TableId, HashMap<Handle, Time>);
@@ -79,20 +69,19 @@ struct Search<'a> {
     fanout: Fanout,
     askers: &'a [Asker],
     neighbors: Creations,
-    /// The edges that have been chosen so far, and how many more the batch may have.
-    kept: Attempt,
+    /// The edges that have been chosen so far, the place of the first asker's list among them, and how many more the batch may have.
+    kept: &'a mut Draws,
+    first: usize,
     room: usize,
-    /// For each asker, the places of its edges among those that are `kept` from its partition.
-    chosen: Vec<Range<usize>>,
 }
 
-/// Draws from the list of each of `askers`, for a batch that has `earlier` edges so far.
+/// Draws from the list of each of `askers`, for a batch that has `earlier` edges so far. Their places in `kept` begin with `first`.
 pub fn draw(
     session: &mut Session,
     (relation, fanout): (&Sampled, Fanout),
     askers: &[Asker],
     earlier: usize,
-    (draws, values): (&mut Draws, &mut EdgeCollector),
+    (kept, first): (&mut Draws, usize),
 ) -> Result<(), Stop> {
     let mut own = Creations(relation.schema.node_type().table, HashMap::default());
     own.learn(session, askers.iter().map(|it| it.0))?;
@@ -108,9 +97,9 @@ pub fn draw(
         fanout,
         askers,
         neighbors: Creations(relation.schema.relation().source, HashMap::default()),
-        kept: Attempt::new(session, relation),
+        kept,
+        first,
         room: session.focus.most_edges(&relation.schema).saturating_sub(earlier),
-        chosen: vec![0..0; askers.len()],
     };
     let (mut number, mut width) = (0, fanout);
     while !open.is_empty() {
@@ -118,12 +107,6 @@ pub fn draw(
             open.extend(search.attempt(session, &slice, (number, width))?);
         }
         (number, width) = (number + 1, Fanout(width.0.saturating_mul(WIDENING)));
-    }
-
-    draws.clear(session.schema.partitions);
-    for (&(node, ..), edges) in askers.iter().zip(search.chosen) {
-        let partition = session.schema.owners().of(node).index();
-        search.kept.copy((relation, partition), edges, (draws, values));
     }
     Ok(())
 }
@@ -165,30 +148,21 @@ impl Search<'_> {
         slice: &[usize],
         (number, width): (u64, Fanout),
     ) -> Result<Vec<usize>, Stop> {
-        let (askers, fanout, mut pieces) = (self.askers, self.fanout.0 as usize, Pieces::default());
-        let nodes = slice.iter().map(|&at| (at as u32, askers[at].0));
-        pieces.deal(session.schema.partitions, nodes, &session.deadline)?;
+        let (askers, fanout) = (self.askers, self.fanout.0 as usize);
         let number = if self.relation.by_weight { 0 } else { number };
-        let attempt = Attempt::draw(session, (self.relation, width), (askers, &pieces), number)?;
+        let drawn = draw_once(session, (self.relation, width), (askers, slice), number)?;
         // Most of the neighbors that it has asked about may have been left out, so `room` does not bound them.
         if self.neighbors.1.len() > session.focus.most_edges(&self.relation.schema) {
             self.neighbors.1.clear();
         }
-        self.neighbors
-            .learn(session, attempt.draws.0.iter().flat_map(|it| &it.neighbors).copied())?;
+        self.neighbors.learn(session, drawn.neighbors.iter().copied())?;
 
         let (mut open, mut done) = (Vec::new(), Vec::new());
-        for (places, drawn) in pieces.places.iter().zip(&attempt.draws.0) {
-            let mut first = 0;
-            for (&at, &count) in places.iter().zip(&drawn.counts) {
-                let (at, edges) = (at as usize, first..first + count as usize);
-                first = edges.end;
-                let exists =
-                    |&edge: &usize| self.neighbors.exists(drawn.neighbors[edge], askers[at].2);
-                match Vec::from_iter(edges.filter(exists)) {
-                    few if few.len() < fanout && count == width.0 => open.push(at),
-                    enough => done.push((at, enough)),
-                }
+        for (&at, list) in slice.iter().zip(&drawn.lists) {
+            let exists = |&edge: &usize| self.neighbors.exists(drawn.neighbors[edge], askers[at].2);
+            match Vec::from_iter(list.edges().filter(exists)) {
+                few if few.len() < fanout && list.count == width.0 => open.push(at),
+                enough => done.push((at, enough)),
             }
         }
         if self.relation.by_weight {
@@ -209,67 +183,44 @@ impl Search<'_> {
         }
         for (at, edges) in done {
             self.room = self.room.checked_sub(edges.len()).ok_or_else(Error::too_large)?;
-            let partition = session.schema.owners().of(askers[at].0).index();
-            let Attempt { draws, values } = &mut self.kept;
-            let first = draws.0[partition].neighbors.len();
-            self.chosen[at] = first..first + edges.len();
-            attempt.copy((self.relation, partition), edges.into_iter(), (draws, values));
+            self.kept.copy_from(self.first + at, (&drawn, edges), &self.relation.schema);
         }
         Ok(open)
     }
 }
 
-impl Attempt {
-    fn new(session: &Session, relation: &Sampled) -> Self {
-        let mut attempt = Self::default();
-        attempt.draws.clear(session.schema.partitions);
-        attempt.values.reset(&relation.schema);
-        attempt
-    }
-
-    fn draw(
-        session: &mut Session,
-        (relation, fanout): (&Sampled, Fanout),
-        (askers, pieces): (&[Asker], &Pieces),
-        number: u64,
-    ) -> Result<Self, Stop> {
-        let (work, mut attempt) = (Work::Draw { seed: 0, fanout }, Self::new(session, relation));
-        let nodes = pieces.nodes.iter().map(|piece| 0..piece.len()).collect();
-        let sections = &[session.section(relation.table(), work, nodes)?];
-        let (mut seeds, mut times) = (Vec::new(), Vec::new());
-        let mut enter = |&at: &u32| {
-            let (_, seed, time) = askers[at as usize];
-            if (seeds.last(), times.last()) != (Some(&seed.wrapping_add(number)), Some(&time)) {
-                seeds.push(seed.wrapping_add(number));
-                times.push(time);
-            }
-            seeds.len() as u32 - 1
-        };
-        let numbers = pieces.places.iter().map(|places| places.iter().map(&mut enter).collect());
-        let numbers = &Vec::from_iter(numbers);
-        let subgraphs = Table { seeds: Some(&seeds), times: Some(&times) };
-        let task = Task {
-            sections,
-            numbers,
-            subgraphs,
-            by_weight: relation.by_weight,
-            ..Task::new(work, &pieces.nodes)
-        };
-        draws::fetch(session, task, 0, &mut [(&mut attempt.draws, &mut attempt.values)])?;
-        Ok(attempt)
-    }
-
-    /// Appends some of the edges that it has from a partition, as one node's.
-    fn copy(
-        &self,
-        (relation, partition): (&Sampled, usize),
-        edges: impl ExactSizeIterator<Item = usize>,
-        (draws, values): (&mut Draws, &mut EdgeCollector),
-    ) {
-        draws.0[partition].counts.push(edges.len() as u32);
-        for edge in edges {
-            draws.0[partition].neighbors.push(self.draws.0[partition].neighbors[edge]);
-            values.push_from(&self.values, &relation.schema, partition, edge);
+/// Makes the draw with this number for a `slice` of the askers. Their places are those in the slice.
+fn draw_once(
+    session: &mut Session,
+    (relation, fanout): (&Sampled, Fanout),
+    (askers, slice): (&[Asker], &[usize]),
+    number: u64,
+) -> Result<Draws, Stop> {
+    let (work, mut pieces, mut drawn) =
+        (Work::Draw { seed: 0, fanout }, Pieces::default(), Draws::default());
+    pieces.clear(session.schema.partitions);
+    let nodes = pieces.add((0..).zip(slice.iter().map(|&at| askers[at].0)), &session.deadline)?;
+    let sections = &[session.section(relation.table(), work, nodes)?];
+    let (mut seeds, mut times) = (Vec::new(), Vec::new());
+    let mut enter = |&place: &u32| {
+        let (_, seed, time) = askers[slice[place as usize]];
+        if (seeds.last(), times.last()) != (Some(&seed.wrapping_add(number)), Some(&time)) {
+            seeds.push(seed.wrapping_add(number));
+            times.push(time);
         }
-    }
+        seeds.len() as u32 - 1
+    };
+    let numbers = pieces.places.iter().map(|places| places.iter().map(&mut enter).collect());
+    let numbers = &Vec::from_iter(numbers);
+    let subgraphs = Table { seeds: Some(&seeds), times: Some(&times) };
+    let task = Task {
+        sections,
+        numbers,
+        subgraphs,
+        by_weight: relation.by_weight,
+        ..Task::new(work, &pieces.nodes)
+    };
+    drawn.extend_to(slice.len());
+    draws::fetch(session, (task, &pieces.places), 0, &mut [&mut drawn])?;
+    Ok(drawn)
 }

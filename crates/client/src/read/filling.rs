@@ -6,7 +6,6 @@
 use std::sync::{Arc, Mutex};
 
 use shoal_cache::{Cache, DeviceSlots, Output, Piece, Price, VersionCache, Visit};
-use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
 use shoal_protocol::columns::Table;
 use shoal_protocol::reads::Work;
@@ -14,7 +13,7 @@ use shoal_types::{Handle, PartitionId, TableId, Time};
 
 use super::invalidations::Invalidations;
 use super::past_rows::{Past, PastRows};
-use super::pieces::Pieces;
+use super::pieces::{Numbering, Order, Pieces};
 use super::session::{Session, Stop};
 use super::tables::{self, Joined};
 use super::task::{Section, Task};
@@ -88,14 +87,13 @@ pub fn deal(
     team.map(
         wants.iter().zip(&mut *spaces),
         |(want, Workspace { pieces, past, .. }), deadline| {
-            pieces.deal(partitions, (0..).zip(fetched_ahead(want.nodes)), deadline)?;
-            if want.work == Work::Rows && needs_disk {
-                pieces.sort(deadline)?;
-            }
-            if let Some(as_of) = want.as_of {
-                pieces.fill_beside(&mut past.numbers, |at| as_of.number_at(at), deadline)?;
-            }
-            Ok(())
+            let order =
+                if want.work == Work::Rows && needs_disk { Order::ByRow } else { Order::Given };
+            pieces.clear(partitions);
+            past.numbers.iter_mut().for_each(Vec::clear);
+            let numbering =
+                want.as_of.map(|it| Numbering { which: it.which, numbers: &mut past.numbers });
+            pieces.add_all((0, want.nodes), order, numbering, deadline).map(drop)
         },
     )?;
     // A partition must confirm the epoch even if all its rows come from a cache.

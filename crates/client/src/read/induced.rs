@@ -8,11 +8,11 @@ use shoal_protocol::Error;
 use shoal_protocol::reads::Work;
 use shoal_types::{Fanout, Handle};
 
-use super::draws;
+use super::draws::{self, Draws};
+use super::edges::Edges;
 use super::pieces::Pieces;
 use super::plan::Sampled;
 use super::session::{Session, Stop};
-use super::steps::Collected;
 use super::task::Task;
 
 /// The most lists that one round reads. There are fewer while they have too many entries together.
@@ -25,15 +25,14 @@ pub fn collect(
     relation: &Sampled,
     [sources, targets]: [&[Handle]; 2],
     earlier: usize,
-    all: &mut Collected,
+    all: &mut Edges,
 ) -> Result<(), Stop> {
     if relation.is_left_out {
         return Ok(());
     }
-    all.edges.clear();
-    all.values.reset(&relation.schema);
+    all.clear();
     let labels = HashMap::from_iter(sources.iter().copied().zip(0_u32..));
-    let (mut pieces, mut page) = (Pieces::default(), Collected::default());
+    let (mut pieces, mut page) = (Pieces::default(), Draws::default());
     let (mut left, mut most) = (if sources.is_empty() { &[] } else { targets }, LISTS_AT_A_TIME);
     while !left.is_empty() {
         let (nodes, work) =
@@ -41,31 +40,22 @@ pub fn collect(
         pieces.clear(session.schema.partitions);
         let dealt = pieces.add((0..).zip(nodes.iter().copied()), &session.deadline)?;
         let sections = &[session.section(relation.table(), work, dealt)?];
-        page.values.reset(&relation.schema);
+        page.clear();
+        page.extend_to(nodes.len());
         let task = Task { sections, ..Task::new(work, &pieces.nodes) };
-        match draws::fetch(session, task, 0, &mut [(&mut page.draws, &mut page.values)]) {
+        match draws::fetch(session, (task, &pieces.places), 0, &mut [&mut page]) {
             Err(Stop::Failed(error)) if error == Error::too_large() && nodes.len() > 1 => {
                 most = nodes.len().div_ceil(8);
                 continue;
             }
             outcome => outcome?,
         }
-        // For each partition, how many of its lists and of its entries have been taken.
-        let mut taken = vec![(0, 0); pieces.nodes.len()];
-        for partition in nodes.iter().map(|&node| session.schema.owners().of(node).index()) {
+        for list in &page.lists {
             session.deadline.check()?;
-            let (drawn, (list, first)) = (&page.draws.0[partition], taken[partition]);
-            let (end, before) = (first + drawn.counts[list] as usize, all.edges.neighbors.len());
-            for edge in first..end {
-                if let Some(&label) = labels.get(&drawn.neighbors[edge]) {
-                    all.edges.neighbors.push(label);
-                    all.values.push_from(&page.values, &relation.schema, partition, edge);
-                }
-            }
-            all.edges.counts.push((all.edges.neighbors.len() - before) as u32);
-            taken[partition] = (list + 1, end);
+            let inner = |edge: usize| Some((edge, *labels.get(&page.neighbors[edge])?));
+            all.push(&page, list.edges().filter_map(inner), &relation.schema);
         }
-        if earlier + all.edges.neighbors.len() > session.focus.most_edges(&relation.schema) {
+        if earlier + all.draws.edges() > session.focus.most_edges(&relation.schema) {
             return Err(Error::too_large().into());
         }
         (left, most) = (&left[nodes.len()..], LISTS_AT_A_TIME.min(2 * most));

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use shoal_memory::fetch_ahead;
+use shoal_memory::{fetch_ahead, fetch_following};
 use shoal_protocol::Error;
 use shoal_types::Handle;
 
 use super::buckets::{Bucket, MAX_LOAD, find_or_put, prefetch};
+use super::draws::STRETCH;
 use super::edges::Growth;
 use crate::Buffer;
 use crate::buffer::{Pool, Writers};
 use crate::options::Deadline;
 
-/// The number of nodes whose samples are labelled at a time, so that they stay in the CPU cache.
-const MERGED_NODES: usize = 256;
 /// How many nodes ahead the table is prefetched.
 const AHEAD: usize = 64;
 /// Once a batch has reached the previous batch's size divided by this, the table grows straight to that
@@ -43,28 +42,26 @@ impl Labels {
         (self.count, self.table) = (0, None);
         self.others.clear();
         self.reserve(seeds.len(), pool)?;
-        self.label(seeds, &mut Vec::new());
+        self.label(seeds, &mut vec![0; seeds.len()]);
         Ok(())
     }
 
-    /// Labels what a hop has drawn along one relation, which is nodes of the type `source`. `all` has the
-    /// labels of each type.
+    /// Labels what a hop has drawn along one relation, whose neighbors are of this type.
     pub fn grow(
-        (all, source): (&mut [Self], usize),
-        Growth { target, frontier, draws, merged: neighbors, edges }: &mut Growth,
+        &mut self,
+        Growth { frontier, draws, labels, .. }: &mut Growth,
         pool: &Arc<Pool>,
         deadline: &Deadline,
     ) -> Result<(), Error> {
-        all[source].reserve(draws.edges(), pool)?;
-        let mut merged = draws.merged();
-        for first in frontier.clone().step_by(MERGED_NODES) {
-            deadline.check()?;
-            neighbors.clear();
-            let nodes = &all[*target].nodes[first..frontier.end.min(first + MERGED_NODES)];
-            merged.take(nodes, &mut edges.counts, neighbors);
-            all[source].label(neighbors, &mut edges.neighbors);
-        }
-        Ok(())
+        self.reserve(labels.len(), pool)?;
+        let (mut labels, room) = (&mut **labels, &mut [Handle::default(); STRETCH]);
+        draws.in_stretches(frontier.clone(), room, |neighbors| {
+            self.label(
+                neighbors,
+                labels.split_off_mut(..neighbors.len()).expect("each has a label"),
+            );
+            deadline.check()
+        })
     }
 
     /// The batch's nodes, by label.
@@ -99,14 +96,14 @@ impl Labels {
         Ok(())
     }
 
-    /// Appends the label of each of `nodes`, giving the next one to each that has none. The labels
+    /// Writes the label of each of `nodes`, giving the next one to each that has none. The labels
     /// mean nothing once there are more nodes than a batch may have.
-    fn label(&mut self, nodes: &[Handle], labels: &mut Vec<u32>) {
+    fn label(&mut self, nodes: &[Handle], labels: &mut [u32]) {
         let table = &mut **self.table.as_mut().expect("room was reserved");
-        let (known, mut count, start) = (&mut self.nodes[..], self.count, labels.len());
+        let (known, mut count) = (&mut self.nodes[..], self.count);
         nodes.iter().take(AHEAD).for_each(|node| prefetch(table, Some(node)));
-        labels.resize(start + nodes.len(), 0);
-        for (at, (&node, label)) in nodes.iter().zip(&mut labels[start..]).enumerate() {
+        fetch_following(labels);
+        for (at, (&node, label)) in nodes.iter().zip(labels).enumerate() {
             prefetch(table, nodes.get(at + AHEAD));
             fetch_ahead(known, count);
             let is_new;
@@ -132,10 +129,10 @@ mod tests {
         let lows = [0, 1, u32::MAX - 1, u32::MAX].map(u64::from);
         let wide = (0..256).flat_map(|high| lows.map(|low| Handle(high << 32 | low)));
         let nodes = Vec::from_iter(wide.chain([Handle(u64::MAX)]));
-        let (mut labels, mut given) = (Labels::default(), Vec::new());
-        for _ in 0..2 {
+        let (mut labels, mut given) = (Labels::default(), vec![0; 2 * nodes.len()]);
+        for given in given.chunks_mut(nodes.len()) {
             labels.reserve(nodes.len(), &Arc::default())?;
-            labels.label(&nodes, &mut given);
+            labels.label(&nodes, given);
         }
         assert_eq!(labels.nodes(), nodes);
         assert_eq!(given, Vec::from_iter(0..nodes.len() as u32).repeat(2));

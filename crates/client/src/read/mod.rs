@@ -24,9 +24,7 @@ mod convoy;
 mod crew;
 mod depot;
 mod device;
-mod disk_order;
 mod draws;
-mod edge_values;
 mod edges;
 mod entries;
 mod erased;
@@ -38,6 +36,8 @@ mod hubs;
 mod induced;
 mod invalidations;
 mod known_seeds;
+#[cfg(test)]
+mod labelling_tests;
 mod labels;
 mod listing;
 mod missing;

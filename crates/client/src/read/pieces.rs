@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shoal_memory::{fetch_ahead, fetched_ahead};
+use shoal_memory::{fetched_ahead, prefetch_far};
 use shoal_protocol::Error;
 use shoal_types::{Handle, Owners, PartitionId};
 
@@ -11,6 +11,24 @@ use crate::options::Deadline;
 const PLACE_BITS: u32 = u64::BITS - Handle::BITS;
 /// The most bits by which one pass sorts.
 const DIGIT_BITS: u32 = 11;
+/// This many nodes are dealt at a time.
+const BLOCK: usize = 4 * Deadline::STEPS;
+
+/// The order of the nodes within a piece.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Order {
+    Given,
+    /// By row number, which is mostly the order of their rows and lists on disk.
+    ByRow,
+}
+
+/// A further column of the pieces, which says which of a request's seeds and times each node has.
+pub struct Numbering<'a> {
+    /// The number of each place. Without this, it is the place itself.
+    pub which: Option<&'a [u32]>,
+    /// For each partition, the numbers of its nodes.
+    pub numbers: &'a mut Vec<Vec<u32>>,
+}
 
 /// Some nodes, by partition, each in the order given.
 #[derive(Default)]
@@ -55,16 +73,59 @@ impl Pieces {
             deadline.check_at(step)?;
             let partition = owners.of(node).index();
             let (nodes, places) = (&mut self.nodes[partition], &mut self.places[partition]);
-            fetch_ahead(nodes, nodes.len());
-            fetch_ahead(places, places.len());
             nodes.push(node);
             places.push(place);
         }
         Ok(starts.into_iter().zip(&self.nodes).map(|(start, nodes)| start..nodes.len()).collect())
     }
 
+    /// As [`Pieces::add`], for nodes with consecutive places from the `first` on. It is the faster for many.
+    pub fn add_all(
+        &mut self,
+        (first, all): (usize, &[Handle]),
+        order: Order,
+        mut numbering: Option<Numbering>,
+        deadline: &Deadline,
+    ) -> Result<Vec<Range<usize>>, Error> {
+        let starts = Vec::from_iter(self.nodes.iter().map(Vec::len));
+        let owners = Owners::new(starts.len() as u32);
+        numbering.iter_mut().for_each(|it| it.numbers.resize_with(starts.len(), Vec::new));
+        // Only the places are dealt one by one. The other columns follow them while the block is in the core's cache.
+        for (step, block) in all.chunks(BLOCK).enumerate() {
+            deadline.check_at((step * BLOCK).max(1))?;
+            let first = first + step * BLOCK;
+            deal_places((first as u32, block), owners, &mut self.places);
+            if let Some(which) = numbering.as_ref().and_then(|it| it.which) {
+                which[first..][..block.len()].chunks(16).for_each(|it| prefetch_far(&it[0]));
+            }
+            for (partition, (nodes, places)) in self.nodes.iter_mut().zip(&self.places).enumerate()
+            {
+                let new = &places[nodes.len()..];
+                nodes.extend(new.iter().map(|&place| block[place as usize - first]));
+                numbering
+                    .iter_mut()
+                    .filter(|_| order == Order::Given)
+                    .for_each(|it| it.follow(partition, new));
+            }
+        }
+        for (partition, &start) in starts.iter().enumerate().filter(|_| order == Order::ByRow) {
+            deadline.check()?;
+            self.sort(partition, start);
+            numbering
+                .iter_mut()
+                .for_each(|it| it.follow(partition, &self.places[partition][start..]));
+        }
+        Ok(starts.into_iter().zip(&self.nodes).map(|(start, nodes)| start..nodes.len()).collect())
+    }
+
     /// Adds once more the nodes that are at `first` in each piece, and returns where they are now.
-    pub fn repeat(&mut self, first: &[Range<usize>]) -> Vec<Range<usize>> {
+    pub fn repeat(
+        &mut self,
+        first: &[Range<usize>],
+        numbering: Option<Numbering>,
+    ) -> Vec<Range<usize>> {
+        let numbers = numbering.into_iter().flat_map(|it| it.numbers);
+        numbers.zip(first).for_each(|(numbers, first)| numbers.extend_from_within(first.clone()));
         let pieces = self.nodes.iter_mut().zip(&mut self.places).zip(first);
         Vec::from_iter(pieces.map(|((nodes, places), first)| {
             nodes.extend_from_within(first.clone());
@@ -73,54 +134,51 @@ impl Pieces {
         }))
     }
 
-    /// Puts each partition's nodes in the order of their row numbers, which is mostly that of their rows
-    /// on disk.
-    pub fn sort(&mut self, deadline: &Deadline) -> Result<(), Error> {
+    /// Puts a partition's nodes from `start` on in the order of their row numbers.
+    fn sort(&mut self, partition: usize, start: usize) {
         // A piece's handles differ by multiples of the number of partitions.
-        let lowest = PLACE_BITS + self.nodes.len().max(1).ilog2();
+        let lowest = PLACE_BITS + self.nodes.len().ilog2();
         let [pairs, spare] = &mut self.sorting;
-        for (nodes, places) in self.nodes.iter_mut().zip(&mut self.places) {
-            deadline.check()?;
-            let all = fetched_ahead(nodes).fold(0, |all, node| all | node.0);
-            let are_narrow = places.iter().fold(0, |all, place| all | place) >> PLACE_BITS == 0;
-            // A placeholder does not fit, and will fail the read anyway.
-            if all >> Handle::BITS > 0 || !are_narrow {
-                continue;
-            }
-            pairs.clear();
-            pairs.extend(
-                nodes.iter().zip(&*places).map(|(it, &at)| it.0 << PLACE_BITS | u64::from(at)),
-            );
-            sort_by_bits(pairs, spare, lowest..u64::BITS - (all << PLACE_BITS).leading_zeros());
-            for ((node, place), pair) in nodes.iter_mut().zip(places).zip(&*pairs) {
-                (*node, *place) = (Handle(pair >> PLACE_BITS), (pair % (1 << PLACE_BITS)) as u32);
-            }
+        let (nodes, places) =
+            (&mut self.nodes[partition][start..], &mut self.places[partition][start..]);
+        let all = fetched_ahead(nodes).fold(0, |all, node| all | node.0);
+        let are_narrow = places.iter().fold(0, |all, place| all | place) >> PLACE_BITS == 0;
+        // A placeholder does not fit, and will fail the read anyway.
+        if all >> Handle::BITS > 0 || !are_narrow {
+            return;
         }
-        Ok(())
+        pairs.clear();
+        pairs
+            .extend(nodes.iter().zip(&*places).map(|(it, &at)| it.0 << PLACE_BITS | u64::from(at)));
+        sort_by_bits(pairs, spare, lowest..u64::BITS - (all << PLACE_BITS).leading_zeros());
+        for ((node, place), pair) in nodes.iter_mut().zip(places).zip(&*pairs) {
+            (*node, *place) = (Handle(pair >> PLACE_BITS), (pair % (1 << PLACE_BITS)) as u32);
+        }
     }
 
     /// How many nodes these partitions have.
     pub fn count(&self, partitions: &[PartitionId]) -> usize {
         partitions.iter().map(|partition| self.nodes[partition.index()].len()).sum()
     }
+}
 
-    /// Replaces `column` with a value for each node, looked up by the node's position in the input.
-    pub fn fill_beside<'c, T>(
-        &self,
-        column: &'c mut Vec<Vec<T>>,
-        value_at: impl Fn(usize) -> T,
-        deadline: &Deadline,
-    ) -> Result<&'c [Vec<T>], Error> {
-        column.resize_with(self.places.len(), Vec::new);
-        for (values, places) in column.iter_mut().zip(&self.places) {
-            values.clear();
-            values.reserve(places.len());
-            for some in places.chunks(Deadline::STEPS) {
-                deadline.check()?;
-                values.extend(fetched_ahead(some).map(|place| value_at(place as usize)));
+impl Numbering<'_> {
+    /// Appends the numbers of some places to a partition's.
+    fn follow(&mut self, partition: usize, places: &[u32]) {
+        match self.which {
+            Some(which) => {
+                self.numbers[partition].extend(places.iter().map(|&it| which[it as usize]))
             }
+            None => self.numbers[partition].extend_from_slice(places),
         }
-        Ok(column)
+    }
+}
+
+/// Appends the place of each node, of which this is the `first`, to those of its partition.
+#[inline(never)]
+fn deal_places((first, nodes): (u32, &[Handle]), owners: Owners, places: &mut [Vec<u32>]) {
+    for (place, node) in (first..).zip(fetched_ahead(nodes)) {
+        places[owners.of(node).index()].push(place);
     }
 }
 
@@ -149,19 +207,35 @@ mod tests {
     use super::*;
 
     #[test]
-    fn sorting_keeps_each_node_with_its_place() -> Result<(), Error> {
+    fn each_node_keeps_its_place_and_number_in_either_order() -> Result<(), Error> {
         let deadline = &Deadline::new(&crate::Call::default(), &crate::Options::default());
         for (partitions, bits) in [(1, 8), (7, 23), (24, 31), (300, 20)] {
             let mut random = fastrand::Rng::with_seed(bits);
             let nodes = Vec::from_iter((0..20_000).map(|_| Handle(random.u64(..1 << bits))));
-            let mut pieces = Pieces::default();
-            pieces.deal(partitions, (0..).zip(nodes.iter().copied()), deadline)?;
-            let mut expected = pieces.places.clone();
-            expected.iter_mut().for_each(|it| it.sort_by_key(|&place| nodes[place as usize]));
-            pieces.sort(deadline)?;
-            assert_eq!(pieces.places, expected);
-            let own = expected.iter().flatten().map(|&place| &nodes[place as usize]);
-            assert!(pieces.nodes.iter().flatten().eq(own));
+            let which = Vec::from_iter((0..20_000).map(|_| random.u32(..)));
+            for order in [Order::Given, Order::ByRow] {
+                let (mut plain, mut pieces, mut numbers) =
+                    (Pieces::default(), Pieces::default(), Vec::new());
+                [&mut plain, &mut pieces].map(|it| it.clear(partitions));
+                for part in [0..700, 700..nodes.len()] {
+                    let (first, own) = (part.start, &nodes[part]);
+                    let added = plain.add((first as u32..).zip(own.iter().copied()), deadline)?;
+                    for (places, added) in
+                        plain.places.iter_mut().zip(added.clone()).filter(|_| order == Order::ByRow)
+                    {
+                        places[added].sort_by_key(|&place| nodes[place as usize]);
+                    }
+                    let numbering = Numbering { which: Some(&which), numbers: &mut numbers };
+                    assert_eq!(
+                        pieces.add_all((first, own), order, Some(numbering), deadline)?,
+                        added
+                    );
+                }
+                assert_eq!(pieces.places, plain.places);
+                let places = || plain.places.iter().flatten().map(|&place| place as usize);
+                assert!(pieces.nodes.iter().flatten().eq(places().map(|at| &nodes[at])));
+                assert!(numbers.iter().flatten().eq(places().map(|at| &which[at])));
+            }
         }
         Ok(())
     }

@@ -3,22 +3,21 @@
 use std::iter::repeat_n;
 use std::ops::Range;
 
-use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
 use shoal_protocol::columns::Table;
 use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, NodeId, Time, subgraph_seed};
 
-use super::disk_order::DiskOrder;
-use super::edges::Growth;
+use super::edges::{Edges, widen};
 use super::erased::Spares;
 use super::filling::{AsOf, Want};
 use super::invalidations::Invalidations;
 use super::labels::Labels;
+use super::pieces::{Numbering, Order};
 use super::plan::{Plan, Sampled};
 use super::session::Stop;
-use super::steps::{Collected, Scratch, Steps};
+use super::steps::{Scratch, Steps};
 use super::subgraphs::Forest;
 use super::task::Task;
 use super::{draws, existing, induced};
@@ -125,7 +124,7 @@ impl Steps<'_> {
             for (relation, all) in plan.relations.iter().zip(relations) {
                 let ends = [relation.source, relation.target].map(|at| labels[at].nodes());
                 induced::collect(&mut self.session, relation, ends, edges, all)?;
-                edges += all.edges.neighbors.len();
+                edges += all.draws.edges();
             }
             // One of the batch's own nodes may have been erased meanwhile, whose row a cache would still give.
             if self.session.has_blanks && self.session.cluster.erased() > known {
@@ -135,7 +134,7 @@ impl Steps<'_> {
         }
 
         let nodes = self.fetch_nodes(sample, disjoint, node_counts)?;
-        let edges = self.finish_edges(plan, disjoint, edge_counts)?;
+        let edges = self.finish_edges(plan, edge_counts)?;
         let (epoch, lag) = (self.session.epoch, self.session.lag());
         Ok(TypedBatch {
             nodes,
@@ -165,11 +164,8 @@ impl Steps<'_> {
             _ => Default::default(),
         };
         let Scratch { given, lists, labels, forests, relations, .. } = &mut *self.scratch;
-        relations.resize_with(plan.relations.len(), Collected::default);
-        for (relation, collected) in plan.relations.iter().zip(relations) {
-            collected.edges.clear();
-            collected.values.reset(&relation.schema);
-        }
+        relations.resize_with(plan.relations.len(), Edges::default);
+        relations.iter_mut().for_each(Edges::clear);
         let types = &self.session.tables.node_types;
         let seeds_of = |table| {
             let own = lists.iter().filter(move |list| list.0 == table);
@@ -214,53 +210,52 @@ impl Steps<'_> {
 
     /// Has the servers sample neighbors for a hop's frontiers, along every relation in one round.
     fn draw(&mut self, hop: &Hop, invalidations: &[Invalidations]) -> Result<(), Stop> {
-        let Scratch { pieces, labels, forests, relations, .. } = &mut *self.scratch;
+        let Scratch { pieces, numbers, labels, forests, relations, .. } = &mut *self.scratch;
         let (session, mut sections, mut outputs) = (&mut self.session, vec![], vec![]);
         // For each type, where its frontier is in the pieces, once a relation has dealt it.
         let mut dealt_at: Vec<Option<Vec<_>>> = vec![None; hop.frontiers.len()];
         let (deadline, mut earlier) =
-            (session.deadline, relations.iter().map(|it| it.edges.neighbors.len()).sum());
+            (session.deadline, relations.iter().map(|it| it.draws.edges()).sum());
+        // A server reads its disk for a few hundred nodes at a time. In the order of their handles, the nodes that need
+        // the same page or neighboring ones are among the same few hundred. So a hop reads each page about once.
+        let order = if session.expects_disk() { Order::ByRow } else { Order::Given };
         pieces.clear(session.schema.partitions);
+        numbers.iter_mut().for_each(Vec::clear);
         for (relation, all) in
             hop.plan.relations.iter().zip(relations).filter(|it| hop.samples(it.0))
         {
             let (range, fanout) =
                 (hop.frontiers[relation.target].clone(), relation.fanouts[hop.number]);
             let frontier = &nodes(labels, forests, hop.disjoint, relation.target)[range.clone()];
-            let subgraphs = hop.disjoint.map(|_| &forests[relation.target].subgraph_of()[range]);
-            let output = (&mut all.draws, &mut all.values);
-            if let Some(((seeds, until), subgraphs)) = hop.times_for(relation).zip(subgraphs) {
+            let subgraph_of = hop.disjoint.map(|_| forests[relation.target].subgraph_of());
+            all.draws.extend_to(range.end);
+            if let Some(((seeds, until), subgraphs)) = hop.times_for(relation).zip(subgraph_of) {
                 let asker =
                     |(&node, &at)| (node, seeds[at as usize] ^ relation.salt, until[at as usize]);
-                let askers = Vec::from_iter(frontier.iter().zip(subgraphs).map(asker));
+                let askers = frontier.iter().zip(&subgraphs[range.clone()]).map(asker);
+                let (before, output) = (all.draws.edges(), (&mut all.draws, range.start));
                 existing::draw(
                     session,
                     (relation, fanout),
-                    &askers,
+                    &Vec::from_iter(askers),
                     earlier,
-                    (output.0, output.1),
+                    output,
                 )?;
-                earlier += output.0.edges();
+                earlier += all.draws.edges() - before;
                 continue;
             }
-            // A node's place is the number of its subgraph, if it has one.
-            let dealt = match (&dealt_at[relation.target], subgraphs) {
-                (Some(first), _) => Ok(pieces.repeat(first)),
-                (None, Some(subgraphs)) => {
-                    pieces.add(fetched_ahead(subgraphs).zip(fetched_ahead(frontier)), &deadline)
-                }
-                (None, None) => pieces.add((0..).zip(fetched_ahead(frontier)), &deadline),
-            }?;
+            // A node's place is its label.
+            let numbering = subgraph_of.map(|which| Numbering { which: Some(which), numbers });
+            let dealt = match &dealt_at[relation.target] {
+                Some(first) => pieces.repeat(first, numbering),
+                None => pieces.add_all((range.start, frontier), order, numbering, &deadline)?,
+            };
             dealt_at[relation.target] = Some(dealt.clone());
             let work = Work::Draw { seed: hop.seed ^ relation.salt, fanout };
             sections.push(session.section(relation.table(), work, dealt)?);
-            outputs.push(output);
+            outputs.push(&mut all.draws);
         }
         let Some(first) = sections.first() else { return Ok(()) };
-        let order = session
-            .expects_disk()
-            .then(|| DiskOrder::sort(pieces, &sections, &deadline))
-            .transpose()?;
         let mut task =
             Task { invalidations, sections: &sections, ..Task::new(first.work, &pieces.nodes) };
         task.by_weight = hop.plan.relations.iter().any(|it| it.by_weight);
@@ -269,10 +264,9 @@ impl Steps<'_> {
             // Each section's seed puts back the batch's, and adds its relation's salt.
             seeds = Vec::from_iter(disjoint.seeds.iter().map(|seed| seed ^ hop.seed));
             task.subgraphs = Table { seeds: Some(&seeds), times: disjoint.until.as_deref() };
-            (task.numbers, task.time_rules) = (&pieces.places, disjoint.time_rules);
+            (task.numbers, task.time_rules) = (numbers, disjoint.time_rules);
         }
-        draws::fetch(session, task, earlier, &mut outputs)?;
-        Ok(order.map_or(Ok(()), |it| it.undo(&sections, &mut outputs, &deadline))?)
+        draws::fetch(session, (task, &pieces.places), earlier, &mut outputs)
     }
 
     /// Takes the erased nodes out of what a hop has drawn, or fails if the read does not allow that.
@@ -284,7 +278,8 @@ impl Steps<'_> {
         for (relation, all) in
             hop.plan.relations.iter().zip(relations).filter(|it| hop.samples(it.0))
         {
-            blanks.take_from(all, &relation.schema);
+            let frontier = hop.frontiers[relation.target].clone();
+            blanks.take_from(&mut all.draws, frontier, &relation.schema);
         }
         match self.session.spares == Spares::None && blanks.nodes() > 0 {
             true => Err(Error::Erased { ids: Vec::new() }.into()),
@@ -298,22 +293,17 @@ impl Steps<'_> {
         let (buffers, deadline) = (&self.session.process.buffers, &self.session.deadline);
         let mut by_source = Vec::from_iter(hop.frontiers.iter().map(|_| Vec::new()));
         for ((relation, all), counts) in hop.plan.relations.iter().zip(relations).zip(counts) {
-            counts.push(if hop.samples(relation) { all.draws.edges() } else { 0 });
-            if hop.samples(relation) {
-                let (Sampled { source, target, .. }, Collected { draws, merged, edges, .. }) =
-                    (relation, all);
-                let frontier = hop.frontiers[*target].clone();
-                edges.counts.resize(frontier.start, 0);
-                by_source[*source].push(Growth { target: *target, frontier, draws, merged, edges });
-            }
+            let growth = all.growth(relation.target, hop.frontiers[relation.target].clone());
+            counts.push(growth.labels.len());
+            by_source[relation.source].extend((!growth.labels.is_empty()).then_some(growth));
         }
         for (source, own) in by_source.iter_mut().enumerate() {
-            let team = || self.session.team(own.iter().map(|it| it.draws.edges()).sum());
+            let team = || self.session.team(own.iter().map(|it| it.labels.len()).sum());
             match hop.disjoint.map(|_| team()) {
                 Some(team) => Forest::grow((forests, source), own, team)?,
-                None => own.iter_mut().try_for_each(|growth| {
-                    Labels::grow((labels, source), growth, buffers, deadline)
-                })?,
+                None => own
+                    .iter_mut()
+                    .try_for_each(|growth| labels[source].grow(growth, buffers, deadline))?,
             }
         }
         match self.node_counts(hop.disjoint).sum() {
@@ -364,12 +354,11 @@ impl Steps<'_> {
             let (mut ids, rows): (Vec<_>, Vec<_>) =
                 fetched.by_ref().take(groups.len().max(1)).unzip();
             let (n_id, features) = (ids.remove(0), groups.into_iter().zip(rows).collect());
-            let widen = |narrow: &[u32]| {
+            let widened = |narrow: &[u32]| {
                 let mut batch: Buffer<i64> = fetcher.buffers.take(narrow.len(), Writers::Client)?;
-                batch.iter_mut().zip(narrow).for_each(|(wide, &seed)| *wide = seed.into());
-                Ok::<_, Error>(batch)
+                widen(narrow, &mut batch, &session.deadline).map(|()| batch)
             };
-            let batch = subgraph_of(at).map(widen).transpose()?;
+            let batch = subgraph_of(at).map(widened).transpose()?;
             all.push(BatchNodes {
                 table: own.table,
                 n_id,
@@ -389,29 +378,17 @@ impl Steps<'_> {
     }
 
     /// Each relation's edges, in the schema's order. `counts` has their `num_sampled_edges`, in the plan's.
-    fn finish_edges(
-        &self,
-        plan: &Plan,
-        disjoint: Option<&Disjoint>,
-        counts: Vec<Vec<usize>>,
-    ) -> Result<Vec<BatchEdges>, Error> {
-        let Scratch { labels, forests, relations, fetcher, .. } = &*self.scratch;
-        let (buffers, mut all) =
-            (&fetcher.buffers, Vec::from_iter(plan.relations.iter().zip(relations).zip(counts)));
+    fn finish_edges(&self, plan: &Plan, counts: Vec<Vec<usize>>) -> Result<Vec<BatchEdges>, Error> {
+        let Scratch { relations, fetcher, .. } = &*self.scratch;
+        let mut all = Vec::from_iter(plan.relations.iter().zip(relations).zip(counts));
         all.sort_by_key(|((relation, _), _)| relation.place);
-        let team = self.session.team(relations.iter().map(|it| it.edges.neighbors.len()).sum());
-        let targets = Vec::from_iter(
-            (0..self.session.tables.node_types.len())
-                .map(|at| nodes(labels, forests, disjoint, at)),
+        let (team, buffers) = (
+            self.session.team(relations.iter().map(|it| it.draws.edges()).sum()),
+            &fetcher.buffers,
         );
-        team.map(all, |((relation, Collected { edges, values, .. }), counts), deadline| {
-            let (schema, targets) = (&relation.schema, targets[relation.target]);
-            Ok(BatchEdges {
-                table: relation.table(),
-                edge_index: edges.index(buffers, deadline)?,
-                values: values.finish(schema, targets, &edges.counts, buffers, deadline)?,
-                num_sampled_edges: counts,
-            })
+        team.map(all, |((relation, edges), num_sampled_edges), deadline| {
+            let (edge_index, values) = edges.finish(&relation.schema, buffers, deadline)?;
+            Ok(BatchEdges { table: relation.table(), edge_index, values, num_sampled_edges })
         })
     }
 }

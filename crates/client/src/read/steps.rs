@@ -9,8 +9,6 @@ use shoal_protocol::{Error, handles};
 use shoal_types::{Handle, NodeId, TableId, Time};
 
 use super::device::DeviceFetcher;
-use super::draws::Draws;
-use super::edge_values::EdgeCollector;
 use super::edges::Edges;
 use super::erased::Blanks;
 use super::fetch::Fetcher;
@@ -39,6 +37,8 @@ pub struct Scratch {
     /// `given`.
     unlocated: Vec<(u32, NodeId)>,
     pub pieces: Pieces,
+    /// In a hop, the subgraph of each node of the pieces, if it has one.
+    pub numbers: Vec<Vec<u32>>,
     pub fetcher: Fetcher,
     pub device: DeviceFetcher,
     /// In a request as of a time, the graph's clock at its epoch.
@@ -47,21 +47,10 @@ pub struct Scratch {
     pub labels: Vec<Labels>,
     pub forests: Vec<Forest>,
     /// For each relation, in the order of the [plan](super::plan).
-    pub relations: Vec<Collected>,
+    pub relations: Vec<Edges>,
     /// Some handles that have been located.
     pub handles: Vec<Handle>,
     pub blanks: Blanks,
-}
-
-/// What a batch has of one relation.
-#[derive(Default)]
-pub struct Collected {
-    /// What the present hop has drawn.
-    pub draws: Draws,
-    /// Working memory, for those neighbors in the order of the nodes that drew them.
-    pub merged: Vec<Handle>,
-    pub edges: Edges,
-    pub values: EdgeCollector,
 }
 
 pub struct Steps<'a> {

@@ -7,33 +7,45 @@
 
 use std::iter::successors;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use shoal_memory::fetch_all;
+use shoal_memory::fetch_following;
 use shoal_protocol::Error;
+use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_types::Handle;
+use zerocopy::{FromBytes, IntoBytes};
 
+use super::draws::{Draws, STRETCH, edges_of};
 use super::edges::Growth;
-use super::numbers::Numbers;
+use super::numbers::Room;
 use crate::cores::Team;
 use crate::options::Deadline;
-
-const STEPS: usize = Deadline::STEPS;
 
 /// The subgraphs of a batch so far.
 #[derive(Default)]
 pub struct Forest {
-    /// By label, each node and the subgraph that it is in.
+    /// By label, each node. The rest is room.
     nodes: Vec<Handle>,
+    /// By label, the subgraph that each node is in.
     subgraph_of: Vec<u32>,
+    runs: Runs,
+    /// Working memory. The shoots are in the order in which they are labelled.
+    shoots: Vec<Shoot>,
+    by_subgraph: BySubgraph,
+    desks: Vec<Desk>,
+}
+
+#[derive(Default)]
+struct Runs {
     /// In order of label.
-    runs: Vec<Run>,
+    all: Vec<Run>,
     /// For each subgraph, the index of its latest run.
     latest: Vec<Option<u32>>,
 }
 
 /// Some nodes of one subgraph, with consecutive labels and consecutive local numbers.
 struct Run {
-    labels: Range<usize>,
+    labels: Range<u32>,
     first_number: u32,
     subgraph: u32,
     /// The index of the subgraph's run before it.
@@ -41,19 +53,45 @@ struct Run {
 }
 
 /// What one run has drawn along one relation.
-struct Shoot<'a> {
+struct Shoot {
     subgraph: u32,
-    /// Its place among the hop's shoots, in the order in which they are labelled.
-    rank: u32,
-    /// Once they are numbered, these are only the neighbors that are new to the subgraph.
-    neighbors: &'a mut [Handle],
-    labels: &'a mut [u32],
+    /// Which of the hop's relations that is, the labels of the run, and where its edges are among the relation's in this hop.
+    relation: u32,
+    lists: Range<u32>,
+    edges: Range<u32>,
+    /// Where in the room for nodes it puts those that are new to the subgraph, and how many they are.
+    first_found: u32,
+    found: AtomicU32,
+}
+
+/// The indices of a hop's shoots, subgraph after subgraph.
+#[derive(Default)]
+struct BySubgraph {
+    shoots: Vec<u32>,
+    /// Where each subgraph's begin, and then where the last end.
+    starts: Vec<u32>,
+}
+
+/// The working memory of one thread.
+struct Desk {
+    table: Room,
+    stretch: Box<[Handle; STRETCH]>,
+    label_of: Vec<u32>,
+}
+
+/// What the threads share of a hop. Each writes only what belongs to its own subgraphs.
+struct Hop<'a> {
+    /// For each relation, what it has drawn and the room for the labels.
+    relations: &'a [(&'a Draws, &'a [AtomicU32])],
+    shoots: &'a [Shoot],
+    by_subgraph: &'a BySubgraph,
+    runs: &'a Runs,
 }
 
 impl Forest {
     /// The batch's nodes, by label.
     pub fn nodes(&self) -> &[Handle] {
-        &self.nodes
+        &self.nodes[..self.subgraph_of.len()]
     }
 
     /// By label, the number of the seed in whose subgraph each node is.
@@ -63,12 +101,16 @@ impl Forest {
 
     /// Starts a batch of this many `subgraphs`, that has only its seeds. Those of this type come with their subgraphs.
     pub fn begin(&mut self, subgraphs: usize, seeds: impl Iterator<Item = (usize, Handle)>) {
-        self.nodes.clear();
         self.subgraph_of.clear();
-        self.runs.clear();
-        self.latest.clear();
-        self.latest.resize(subgraphs, None);
-        seeds.for_each(|(subgraph, seed)| self.add_run(subgraph as u32, &[seed]));
+        self.runs.all.clear();
+        self.runs.latest.clear();
+        self.runs.latest.resize(subgraphs, None);
+        for (label, (subgraph, seed)) in seeds.enumerate() {
+            self.nodes.resize(self.nodes.len().max(label + 1), seed);
+            self.nodes[label] = seed;
+            self.subgraph_of.push(subgraph as u32);
+            self.runs.add(subgraph as u32, 1);
+        }
     }
 
     /// Labels what a hop has drawn along all the `relations` whose neighbors are of the type `source`. `all` has the
@@ -78,159 +120,233 @@ impl Forest {
         relations: &mut [Growth],
         team: Team,
     ) -> Result<(), Error> {
-        let shoots = team.map(relations, |growth, deadline| shoots(all, growth, deadline))?;
-        let mut shoots = Vec::from_iter(shoots.into_iter().flatten());
-        shoots.iter_mut().zip(0..).for_each(|(shoot, rank)| shoot.rank = rank);
-        shoots.sort_by_key(|it| it.subgraph);
-        let forest = &mut all[source];
-        team.map(shares(&mut shoots, team.threads), |own, deadline| forest.number(own, deadline))?;
-        let mut in_order = vec![0; shoots.len()];
-        shoots.iter().enumerate().for_each(|(at, it)| in_order[it.rank as usize] = at);
-        for (step, &at) in in_order.iter().enumerate() {
-            team.deadline.check_at(step)?;
-            in_order.get(step + 2).inspect(|&&later| fetch_all(shoots[later].neighbors));
-            forest.add_run(shoots[at].subgraph, shoots[at].neighbors);
+        let mut shoots = std::mem::take(&mut all[source].shoots);
+        let room = list_shoots((all, source), relations, &mut shoots, team.deadline);
+        all[source].shoots = shoots;
+        let (room, known) = (room?, all[source].subgraph_of.len());
+        let Self { nodes, subgraph_of, runs, shoots, by_subgraph, desks } = &mut all[source];
+        if shoots.is_empty() {
+            return Ok(());
         }
-        team.map(shares(&mut shoots, team.threads), |own, deadline| forest.label(own, deadline))
-            .map(drop)
-    }
+        nodes.resize(nodes.len().max(room), Handle::default());
+        by_subgraph.sort(shoots, runs.latest.len());
+        desks.resize_with(desks.len().max(team.threads), Desk::default);
+        let relations = Vec::from_iter(relations.iter_mut().map(|it| {
+            let labels = <[AtomicU32]>::mut_from_bytes(it.labels.as_mut_bytes());
+            (it.draws, &*labels.expect("they are alike"))
+        }));
 
-    /// Gives each neighbor its local number, which is the next one if its subgraph does not have it yet.
-    fn number(&self, shoots: &mut [Shoot], deadline: &Deadline) -> Result<(), Error> {
-        let mut room = Vec::new();
-        for_each_subgraph(shoots, deadline, |own, next| {
-            let (subgraph, mut count) = (own[0].subgraph, self.size(own[0].subgraph));
-            let most = count as usize + own.iter().map(|it| it.neighbors.len()).sum::<usize>();
-            let mut table = Numbers::new(&mut room, most, deadline)?;
-            for run in self.runs_of(subgraph) {
-                for (number, &node) in (run.first_number..).zip(&self.nodes[run.labels.clone()]) {
-                    deadline.check_at(1 + number as usize)?;
+        let (earlier, found) = nodes.split_at_mut(known);
+        let found = &*<[AtomicU64]>::mut_from_bytes(found.as_mut_bytes()).expect("they are alike");
+        let hop = Hop { relations: &relations, shoots, by_subgraph, runs };
+        team.map(by_subgraph.shares(team.threads).zip(&mut *desks), |(own, desk), deadline| {
+            let outcome = hop.number(own, (earlier, found), desk, deadline);
+            desk.table.shrink();
+            outcome
+        })?;
+
+        for (step, shoot) in (1..).zip(&*shoots) {
+            team.deadline.check_at(step)?;
+            let (first, count) = (known + shoot.first_found as usize, shoot.found.load(Relaxed));
+            let labels = subgraph_of.len()..subgraph_of.len() + count as usize;
+            if labels.end > MAX_BATCH_NODES {
+                return Err(Error::too_large());
+            }
+            fetch_following(&nodes[first..][..shoot.edges.len()]);
+            nodes.copy_within(first..first + labels.len(), labels.start);
+            subgraph_of.resize(labels.end, shoot.subgraph);
+            runs.add(shoot.subgraph, count);
+        }
+
+        let hop = Hop { relations: &relations, shoots, by_subgraph, runs };
+        team.map(by_subgraph.shares(team.threads).zip(desks), |(own, desk), deadline| {
+            hop.label(own, &mut desk.label_of, deadline)
+        })
+        .map(drop)
+    }
+}
+
+/// Divides each relation's edges among the runs that drew them. Returns how many nodes `source` has if all are new.
+fn list_shoots(
+    (all, source): (&[Forest], usize),
+    relations: &[Growth],
+    shoots: &mut Vec<Shoot>,
+    deadline: &Deadline,
+) -> Result<usize, Error> {
+    shoots.clear();
+    let mut earlier = 0;
+    for (relation, Growth { target, frontier, draws, .. }) in (0..).zip(relations) {
+        let (runs, mut end) = (&all[*target].runs.all, 0);
+        let run_at = |label| runs.partition_point(|run| (run.labels.start as usize) < label);
+        for (step, run) in (1..).zip(&runs[run_at(frontier.start)..run_at(frontier.end)]) {
+            deadline.check_at(step)?;
+            let (start, lists) = (end, &draws.lists[indices(&run.labels)]);
+            fetch_following(lists);
+            end += edges_of(lists) as u32;
+            shoots.extend((end > start).then(|| Shoot {
+                subgraph: run.subgraph,
+                relation,
+                lists: run.labels.clone(),
+                edges: start..end,
+                first_found: earlier + start,
+                found: AtomicU32::new(0),
+            }));
+        }
+        earlier += end;
+    }
+    Ok(all[source].subgraph_of.len() + earlier as usize)
+}
+
+impl Hop<'_> {
+    /// Gives each neighbor of some `subgraphs` its local number, which is the next one if its subgraph does not have it yet.
+    /// `earlier` has the nodes of the hops before, and `found` is the room for this one's.
+    fn number(
+        &self,
+        subgraphs: Range<usize>,
+        (earlier, found): (&[Handle], &[AtomicU64]),
+        Desk { table, stretch, .. }: &mut Desk,
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
+        let mut pace = Pace { deadline, steps: 0 };
+        for subgraph in subgraphs.filter(|&it| !self.by_subgraph.of(it).is_empty()) {
+            let edges: usize = self.shoots_of(subgraph).map(|it| it.edges.len()).sum();
+            let mut table = table.table(self.runs.size(subgraph) as usize + edges, deadline)?;
+            for run in self.runs.of(subgraph) {
+                fetch_following(&earlier[indices(&run.labels)]);
+                for (number, &node) in (run.first_number..).zip(&earlier[indices(&run.labels)]) {
                     // A seed that the look-up did not find is nobody's neighbor.
                     if node < Handle::MAX {
-                        table.find_or_put(node, number);
+                        table.go_to(number);
+                        table.find_or_put(node);
                     }
+                    deadline.check_at(1 + number as usize)?;
                 }
             }
-            let later = next.first().into_iter().flat_map(|it| self.runs_of(it.subgraph));
-            later.for_each(|run| fetch_all(&self.nodes[run.labels.clone()]));
-            let mut next = next.iter();
-            for Shoot { neighbors, labels, .. } in own {
-                if let Some(later) = next.next() {
-                    fetch_all(later.neighbors);
-                    fetch_all(later.labels);
-                }
-                let first = count;
-                for (start, labels) in (0..).step_by(STEPS).zip(labels.chunks_mut(STEPS)) {
-                    deadline.check_at(start.max(1))?;
-                    for (at, label) in (start..).zip(labels) {
-                        let (neighbor, is_new);
-                        neighbor = neighbors[at];
-                        (*label, is_new) = table.find_or_put(neighbor, count);
-                        neighbors[(count - first) as usize] = neighbor;
-                        count += u32::from(is_new);
-                    }
-                }
-                *neighbors = &mut std::mem::take(neighbors)[..(count - first) as usize];
+            table.go_to(self.runs.size(subgraph));
+            for shoot in self.shoots_of(subgraph) {
+                let (draws, labels) = self.relations[shoot.relation as usize];
+                let mut labels = &labels[indices(&shoot.edges)];
+                let (found, mut count) = (&found[shoot.first_found as usize..][..labels.len()], 0);
+                fetch_following(&draws.lists[indices(&shoot.lists)]);
+                fetch_following(labels);
+                fetch_following(found);
+                draws.in_stretches(indices(&shoot.lists), stretch, |neighbors| {
+                    let labels = labels.split_off(..neighbors.len()).expect("each has a label");
+                    count += table.number_all(neighbors, labels, &found[count..]);
+                    pace.step(neighbors.len())
+                })?;
+                shoot.found.store(count as u32, Relaxed);
             }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
     /// Replaces the local numbers with labels.
-    fn label(&self, shoots: &mut [Shoot], deadline: &Deadline) -> Result<(), Error> {
-        let mut label_of = Vec::new();
-        for_each_subgraph(shoots, deadline, |own, next| {
-            next.iter().for_each(|it| fetch_all(it.labels));
-            label_of.resize(self.size(own[0].subgraph) as usize, 0);
-            for Run { labels, first_number, .. } in self.runs_of(own[0].subgraph) {
-                let own = &mut label_of[*first_number as usize..][..labels.len()];
-                own.iter_mut().zip(labels.start as u32..).for_each(|(it, label)| *it = label);
+    fn label(
+        &self,
+        subgraphs: Range<usize>,
+        label_of: &mut Vec<u32>,
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
+        let mut pace = Pace { deadline, steps: 0 };
+        for subgraph in subgraphs.filter(|&it| !self.by_subgraph.of(it).is_empty()) {
+            label_of.resize(self.runs.size(subgraph) as usize, 0);
+            for run in self.runs.of(subgraph) {
+                let own = &mut label_of[run.first_number as usize..][..run.labels.len()];
+                own.iter_mut().zip(run.labels.clone()).for_each(|(it, label)| *it = label);
             }
-            for shoot in own {
-                shoot.labels.iter_mut().for_each(|it| *it = label_of[*it as usize]);
+            let label_of = &label_of[..];
+            for shoot in self.shoots_of(subgraph) {
+                let labels = &self.relations[shoot.relation as usize].1[indices(&shoot.edges)];
+                fetch_following(labels);
+                labels.iter().for_each(|it| it.store(label_of[it.load(Relaxed) as usize], Relaxed));
+                pace.step(labels.len())?;
             }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
+    fn shoots_of(&self, subgraph: usize) -> impl Iterator<Item = &Shoot> {
+        self.by_subgraph.of(subgraph).iter().map(|&at| &self.shoots[at as usize])
+    }
+}
+
+impl Runs {
     /// A subgraph's runs, the latest first.
-    fn runs_of(&self, subgraph: u32) -> impl Iterator<Item = &Run> {
-        let run = |at: Option<u32>| at.map(|at| &self.runs[at as usize]);
-        successors(run(self.latest[subgraph as usize]), move |it| run(it.earlier))
+    fn of(&self, subgraph: usize) -> impl Iterator<Item = &Run> {
+        let run = |at: Option<u32>| at.map(|at| &self.all[at as usize]);
+        successors(run(self.latest[subgraph]), move |it| run(it.earlier))
     }
 
     /// How many nodes a subgraph has.
-    fn size(&self, subgraph: u32) -> u32 {
-        self.runs_of(subgraph).next().map_or(0, |run| run.first_number + run.labels.len() as u32)
+    fn size(&self, subgraph: usize) -> u32 {
+        self.of(subgraph).next().map_or(0, |run| run.first_number + run.labels.len() as u32)
     }
 
-    fn add_run(&mut self, subgraph: u32, nodes: &[Handle]) {
-        if !nodes.is_empty() {
-            let labels = self.nodes.len()..self.nodes.len() + nodes.len();
-            self.nodes.extend_from_slice(nodes);
-            self.subgraph_of.resize(labels.end, subgraph);
-            let first_number = self.size(subgraph);
-            let earlier = self.latest[subgraph as usize].replace(self.runs.len() as u32);
-            self.runs.push(Run { labels, first_number, subgraph, earlier });
+    /// Gives a subgraph the next so many labels.
+    fn add(&mut self, subgraph: u32, count: u32) {
+        if count > 0 {
+            let start = self.all.last().map_or(0, |run| run.labels.end);
+            let first_number = self.size(subgraph as usize);
+            let earlier = self.latest[subgraph as usize].replace(self.all.len() as u32);
+            self.all.push(Run { labels: start..start + count, first_number, subgraph, earlier });
         }
     }
 }
 
-/// Merges a relation's neighbors, makes room for their labels, and divides both among the runs that drew them.
-fn shoots<'a>(
-    all: &[Forest],
-    Growth { target, frontier, draws, merged: drawn, edges }: &'a mut Growth,
-    deadline: &Deadline,
-) -> Result<Vec<Shoot<'a>>, Error> {
-    let (Forest { nodes, runs, .. }, mut merged) = (&all[*target], draws.merged());
-    let run_at = |label| runs.partition_point(|run| run.labels.start < label);
-    let (before, mut shoots) = (edges.neighbors.len(), Vec::new());
-    edges.neighbors.resize(before + draws.edges(), 0);
-    let mut room = &mut edges.neighbors[before..];
-    drawn.clear();
-    for (step, run) in runs[run_at(frontier.start)..run_at(frontier.end)].iter().enumerate() {
-        deadline.check_at(step)?;
-        let first = drawn.len();
-        merged.take(&nodes[run.labels.clone()], &mut edges.counts, drawn);
-        if let Some(labels @ [_, ..]) = room.split_off_mut(..drawn.len() - first) {
-            shoots.push(Shoot { subgraph: run.subgraph, rank: 0, neighbors: &mut [], labels });
+impl BySubgraph {
+    /// Each of this many `subgraphs` gets its shoots in the order given.
+    fn sort(&mut self, all: &[Shoot], subgraphs: usize) {
+        let Self { shoots, starts } = self;
+        starts.clear();
+        starts.resize(subgraphs + 1, 0);
+        all.iter().for_each(|it| starts[it.subgraph as usize] += 1);
+        (1..=subgraphs).for_each(|at| starts[at] += starts[at - 1]);
+        shoots.resize(all.len(), 0);
+        for (at, shoot) in all.iter().enumerate().rev() {
+            starts[shoot.subgraph as usize] -= 1;
+            shoots[starts[shoot.subgraph as usize] as usize] = at as u32;
         }
     }
-    let mut drawn = &mut drawn[..];
-    for shoot in &mut shoots {
-        shoot.neighbors = drawn.split_off_mut(..shoot.labels.len()).expect("each has a label");
+
+    fn of(&self, subgraph: usize) -> &[u32] {
+        &self.shoots[self.starts[subgraph] as usize..self.starts[subgraph + 1] as usize]
     }
-    Ok(shoots)
+
+    /// Divides the subgraphs into at most `count` shares, with about as many shoots each.
+    fn shares(&self, count: usize) -> impl Iterator<Item = Range<usize>> {
+        let first = move |share| {
+            self.starts.partition_point(|&it| it as usize * count < share * self.shoots.len())
+        };
+        (0..count).map(move |share| first(share)..first(share + 1)).filter(|it| !it.is_empty())
+    }
 }
 
-/// Divides shoots that are in order of subgraph into at most `count` shares of whole subgraphs.
-fn shares<'s, 'a>(
-    mut all: &'s mut [Shoot<'a>],
-    count: usize,
-) -> impl Iterator<Item = &'s mut [Shoot<'a>]> {
-    let least = all.len().div_ceil(count);
-    std::iter::from_fn(move || {
-        let last = all[..least.min(all.len())].last()?.subgraph;
-        let end = all.partition_point(|it| it.subgraph <= last);
-        all.split_off_mut(..end)
-    })
+impl Default for Desk {
+    fn default() -> Self {
+        let stretch = Box::new([Handle::default(); STRETCH]);
+        Self { table: Room::default(), stretch, label_of: Vec::new() }
+    }
 }
 
-/// Calls `each` with the shoots of one subgraph after another, and with those of the next, which it may prefetch.
-fn for_each_subgraph<'a>(
-    shoots: &mut [Shoot<'a>],
-    deadline: &Deadline,
-    mut each: impl FnMut(&mut [Shoot<'a>], &[Shoot<'a>]) -> Result<(), Error>,
-) -> Result<(), Error> {
-    let mut subgraphs = shoots.chunk_by_mut(|a, b| a.subgraph == b.subgraph).peekable();
-    let mut steps = 0;
-    while let Some(own) = subgraphs.next() {
-        steps += own.iter().map(|it| it.labels.len()).sum::<usize>();
-        if steps >= Deadline::STEPS {
-            deadline.check()?;
-            steps = 0;
+/// Looks at a deadline once in many steps.
+struct Pace<'a> {
+    deadline: &'a Deadline<'a>,
+    steps: usize,
+}
+
+impl Pace<'_> {
+    #[inline]
+    fn step(&mut self, steps: usize) -> Result<(), Error> {
+        self.steps += steps;
+        if self.steps < 4 * Deadline::STEPS {
+            return Ok(());
         }
-        each(own, subgraphs.peek().map_or(&[], |next| next))?;
+        self.steps = 0;
+        self.deadline.check()
     }
-    Ok(())
+}
+
+fn indices(range: &Range<u32>) -> Range<usize> {
+    range.start as usize..range.end as usize
 }
