@@ -5,7 +5,7 @@
 
 use prefetch_index::prefetch_index;
 
-use crate::copy::{LINE_BYTES, prefetch, prefetch_far};
+use crate::copy::{LINE_BYTES, prefetch_far};
 
 /// How far ahead to prefetch. It is enough for a loop that does almost nothing with each item.
 const AHEAD_BYTES: usize = 1024;
@@ -16,13 +16,22 @@ pub fn fetch_ahead<T>(items: &[T], at: usize) {
     prefetch_index(items, at + AHEAD_BYTES / size_of::<T>());
 }
 
+/// Starts to fetch a short slice, or the beginning of a long one.
+#[inline(always)]
+pub fn fetch_all<T>(items: &[T]) {
+    let count = items.len().min(4 * AHEAD_BYTES / size_of::<T>());
+    (0..count)
+        .step_by(LINE_BYTES.div_ceil(size_of::<T>()))
+        .for_each(|at| prefetch_index(items, at));
+}
+
 /// Starts to fetch as much again as a short slice has, from some way after it. It is for one of several loops that take
 /// turns, each of which goes on where it left off.
 #[inline(always)]
 pub fn fetch_following<T>(items: &[T]) {
     let (bytes, start) = (size_of_val(items).min(4 * AHEAD_BYTES), items.as_ptr().cast::<u8>());
     for at in (0..bytes).step_by(LINE_BYTES) {
-        prefetch(start.wrapping_add(bytes.max(AHEAD_BYTES / 2) + at));
+        crate::copy::prefetch(start.wrapping_add(bytes.max(AHEAD_BYTES / 2) + at));
     }
 }
 

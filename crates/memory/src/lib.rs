@@ -21,7 +21,7 @@ mod prefetcher;
 mod segment;
 mod subset;
 
-pub use ahead::{LaterRow, fetch_ahead, fetch_following, fetched_ahead};
+pub use ahead::{LaterRow, fetch_ahead, fetch_all, fetch_following, fetched_ahead};
 pub use array::{Array, Destination, Region, handle_forks};
 pub use copy::{fence as publish_rows, prefetch, prefetch_far};
 pub use limits::{Memory, memory_bytes};

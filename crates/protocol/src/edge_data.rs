@@ -74,15 +74,23 @@ fn take_short_times(column: &[u8], edges: usize, out: &mut Vec<u8>) -> Result<()
         .filter(|(_, rest)| !rest.is_empty() && rest.len().is_multiple_of(edges))
         .map(|(least, rest)| (Time::from_le_bytes(*least), rest.len() / edges))
         .ok_or(Malformed("a column of times of an impossible length"))?;
-    let (start, shift) = (out.len(), 8 * (TIME_BYTES - width));
-    out.resize(start + TIME_BYTES * edges, 0);
-    // Each distance is the upper part of the word that ends with it.
-    let words = column[width..].windows(TIME_BYTES).step_by(width);
-    for (time, word) in out[start..].as_chunks_mut().0.iter_mut().zip(words) {
-        let distance = u64::from_le_bytes(word.try_into().expect("it is a word")) >> shift;
-        *time = least.wrapping_add_unsigned(distance).to_le_bytes();
-    }
+    let widen =
+        [widen::<1>, widen::<2>, widen::<3>, widen::<4>, widen::<5>, widen::<6>, widen::<7>];
+    widen[width - 1](least, &column[TIME_BYTES..], out);
     Ok(())
+}
+
+/// Appends the times that lie at these `distances` from the `least`.
+fn widen<const WIDTH: usize>(least: Time, distances: &[u8], out: &mut Vec<u8>) {
+    let mut times = [0; 256];
+    for distances in distances.as_chunks::<WIDTH>().0.chunks(times.len()) {
+        for (time, distance) in times.iter_mut().zip(distances) {
+            let mut word = [0; TIME_BYTES];
+            word[..WIDTH].copy_from_slice(distance);
+            *time = least.wrapping_add(Time::from_le_bytes(word));
+        }
+        out.extend_from_slice(times[..distances.len()].as_bytes());
+    }
 }
 
 #[cfg(test)]

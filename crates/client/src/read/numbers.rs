@@ -1,117 +1,118 @@
-//! The hash table from one subgraph's nodes to their local numbers.
+//! Numbers the distinct nodes of one subgraph after another.
 //!
-//! Unlike a whole batch's [table](super::buckets), it fits in the core's cache. So it is kept nearly empty, and most
-//! searches read one word. It is not cleared for the next subgraph either: the numbers in it only grow, so those of
+//! Unlike a whole batch's [table](super::buckets), a subgraph's fits in the core's cache. So it is kept nearly empty, and most
+//! searches read one word. It is not cleared for the next subgraph either: the numbers only grow, so those of
 //! earlier subgraphs can be told by their size.
 
 use std::hint::select_unpredictable;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use shoal_protocol::Error;
-use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_types::Handle;
 
 use crate::options::Deadline;
 
-/// What a word gains with each number.
-const ONE: u64 = 1 << Handle::BITS;
-const NUMBERS: usize = 1 << (u64::BITS - Handle::BITS);
-const _: () = assert!(MAX_BATCH_NODES <= NUMBERS);
-/// A table has two words for each node, and up to this many more if it is small.
-const SPARE_WORDS: usize = 8192;
-/// Room for more words than this is not kept for the next batch.
-const KEPT_WORDS: usize = 1 << 17;
+/// A table has at least two words for each node, and up to this many if it is small.
+const SPARSE_WORDS: usize = 8192;
 
-/// The memory of one table after another.
 #[derive(Default)]
-pub struct Room {
-    /// Each is zero, or else has a number above a handle plus one.
-    words: Vec<u64>,
-    /// No word has this number, or a greater one.
-    unused: usize,
+pub struct Numbers {
+    /// The hash table, whose words are numbers.
+    words: Vec<u32>,
+    /// The node that has each number. The rest is room.
+    nodes: Vec<Handle>,
+    /// The present subgraph's numbers, and how many of the words it uses, which is a power of two.
+    own: Range<u32>,
+    length: usize,
 }
 
-/// The nodes of one subgraph.
-pub struct Numbers<'a> {
-    words: &'a mut [u64],
-    /// Only greater words are this subgraph's.
-    floor: u64,
-    /// The next number, in its place in a word.
-    next: u64,
-}
-
-impl Room {
-    /// An empty table for at `most` so many nodes.
-    pub fn table(&mut self, most: usize, deadline: &Deadline) -> Result<Numbers<'_>, Error> {
-        if self.unused + most > NUMBERS {
-            self.words.clear();
-            self.unused = 0;
-        }
-        let length = 2 * most + (14 * most).min(SPARE_WORDS);
-        self.words.reserve(length.saturating_sub(self.words.len()));
-        // One subgraph may be most of the batch, since it may hold every neighbor of a hub.
-        while self.words.len() < length {
-            deadline.check()?;
-            self.words.resize(length.min(self.words.len() + 8 * Deadline::STEPS), 0);
-        }
-        let floor = (self.unused as u64).wrapping_mul(ONE);
-        self.unused += most;
-        Ok(Numbers { words: &mut self.words[..length], floor, next: floor })
+impl Numbers {
+    pub fn clear(&mut self) {
+        self.words.clear();
+        self.own = 1..1;
     }
 
-    /// Gives back the memory that an unusually large subgraph took.
-    pub fn shrink(&mut self) {
-        if self.words.len() > KEPT_WORDS {
-            *self = Self::default();
-        }
+    /// Begins a subgraph that has some `known` nodes, which must be [put](Self::put), and may get so many `more`. Returns its first number.
+    pub fn begin(&mut self, known: u32, more: usize, deadline: &Deadline) -> Result<u32, Error> {
+        let (first, most) = (self.own.end, (known as usize + more).max(1));
+        self.own = first..first + known;
+        self.length = (2 * most).max((16 * most).min(SPARSE_WORDS)).next_power_of_two();
+        lengthen(&mut self.words, self.length, deadline)?;
+        lengthen(&mut self.nodes, first as usize + most, deadline)?;
+        Ok(first)
     }
-}
 
-impl Numbers<'_> {
-    /// The node's number, and whether it has only now been given the next one. Its handle must be below [`Handle::MAX`].
-    /// The numbers mean nothing once there are more nodes than a batch may have.
-    #[inline(always)]
-    pub fn find_or_put(&mut self, node: Handle) -> (u32, bool) {
-        let (key, hash) =
-            (node.0.wrapping_add(1) % ONE, node.0.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let mut at = ((u128::from(hash) * self.words.len() as u128) >> u64::BITS) as usize;
-        loop {
-            let is_free = self.words[at] <= self.floor;
-            let word = select_unpredictable(is_free, self.next | key, self.words[at]);
-            if word % ONE == key {
-                self.words[at] = word;
-                self.next = self.next.wrapping_add(u64::from(is_free) * ONE);
-                return ((word.wrapping_sub(self.floor) / ONE) as u32, is_free);
+    /// Gives some of the known nodes their numbers, of which this is the `first`.
+    pub fn put(&mut self, first: u32, nodes: &[Handle]) {
+        let (words, least) = (&mut self.words[..self.length], self.own.start);
+        let last = words.len().checked_sub(1).expect("a subgraph has begun");
+        self.nodes[first as usize..][..nodes.len()].copy_from_slice(nodes);
+        for (number, &node) in (first..).zip(nodes) {
+            let mut at = home(node, last);
+            while words[at & last] >= least {
+                at += 1;
             }
-            at = if at + 1 == self.words.len() { 0 } else { at + 1 };
+            words[at & last] = number;
         }
     }
 
-    /// Numbers each of `nodes`, and notes in `found` those that were new. Returns how many they are.
+    /// Writes the number of each of `nodes`, giving the next one to each that the subgraph does not have yet.
     #[inline(never)]
-    pub fn number_all(
-        &mut self,
-        nodes: &[Handle],
-        numbers: &[AtomicU32],
-        found: &[AtomicU64],
-    ) -> usize {
-        // The copy stays in registers.
-        let (mut own, mut count) = (Numbers { words: self.words, ..*self }, 0);
-        for (&node, number) in nodes.iter().zip(numbers) {
-            let (given, is_new) = own.find_or_put(node);
-            number.store(given, Relaxed);
-            found[count].store(node.0, Relaxed);
-            count += usize::from(is_new);
+    pub fn number(&mut self, nodes: &[Handle], numbers: &[AtomicU32]) {
+        let (words, known) = (&mut self.words[..self.length], &mut self.nodes[..]);
+        let (least, mut next) = (self.own.start, self.own.end);
+        let last = words.len().checked_sub(1).expect("a subgraph has begun");
+        for (&node, given) in nodes.iter().zip(numbers) {
+            // Whether a node is new is unpredictable. So a free word leads to the node too, and no branch asks.
+            known[next as usize] = node;
+            let mut at = home(node, last);
+            loop {
+                let word = &mut words[at & last];
+                let number = select_unpredictable(*word < least, next, *word);
+                if known[number as usize] == node {
+                    *word = number;
+                    given.store(number, Relaxed);
+                    next += u32::from(number == next);
+                    break;
+                }
+                at += 1;
+            }
         }
-        self.next = own.next;
-        count
+        self.own.end = next;
     }
 
-    /// Makes this the next number.
-    #[inline(always)]
-    pub fn go_to(&mut self, number: u32) {
-        self.next = self.floor.wrapping_add(u64::from(number).wrapping_mul(ONE));
+    /// The number that the next new node gets.
+    pub fn next(&self) -> u32 {
+        self.own.end
     }
+
+    /// The nodes that have some numbers.
+    pub fn nodes(&self, numbers: Range<u32>) -> &[Handle] {
+        &self.nodes[numbers.start as usize..numbers.end as usize]
+    }
+}
+
+/// Where the search for a node begins, in a table whose `last` index is this.
+#[inline(always)]
+fn home(node: Handle, last: usize) -> usize {
+    (node.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (last as u64).leading_zeros()) as usize
+}
+
+/// One subgraph may be most of the batch, since it may hold every neighbor of a hub.
+fn lengthen<T: Copy + Default>(
+    all: &mut Vec<T>,
+    least: usize,
+    deadline: &Deadline,
+) -> Result<(), Error> {
+    const STEP: usize = 8 * Deadline::STEPS;
+    all.reserve(least.saturating_sub(all.len()));
+    while all.len() + STEP < least {
+        deadline.check()?;
+        all.resize(all.len() + STEP, T::default());
+    }
+    all.resize(all.len().max(least), T::default());
+    Ok(())
 }
 
 #[cfg(test)]
@@ -122,15 +123,17 @@ mod tests {
     fn handles_that_differ_only_in_their_upper_bits_keep_their_numbers() -> Result<(), Error> {
         let deadline = &Deadline::new(&crate::Call::default(), &crate::Options::default());
         let lows = (0..40).chain([u64::from(u32::MAX) - 1]);
-        let mut nodes = Vec::from_iter(lows.flat_map(|low| (0..256).map(move |it| it << 32 | low)));
-        // The third table has the greatest numbers, and the fourth must begin again.
-        let mut room = Room { words: Vec::new(), unused: NUMBERS - 3 * nodes.len() };
-        for _ in 0..5 {
-            let mut table = room.table(nodes.len(), deadline)?;
-            for is_new in [true, false] {
-                for (number, &node) in (0..).zip(&nodes) {
-                    assert_eq!(table.find_or_put(Handle(node)), (number, is_new));
-                }
+        let nodes = lows.flat_map(|low| (0..256).map(move |it| Handle(it << 32 | low)));
+        let (mut nodes, mut table) = (Vec::from_iter(nodes), Numbers::default());
+        table.clear();
+        for known in [0, 100, nodes.len()] {
+            let first = table.begin(known as u32, 2 * nodes.len(), deadline)?;
+            table.put(first, &nodes[..known]);
+            for _ in 0..2 {
+                let given = Vec::from_iter(nodes.iter().map(|_| AtomicU32::new(0)));
+                table.number(&nodes, &given);
+                assert!(given.into_iter().map(AtomicU32::into_inner).eq(first..table.next()));
+                assert_eq!(table.nodes(first..table.next()), nodes);
             }
             nodes.reverse();
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shoal_memory::{fetched_ahead, prefetch_far};
+use shoal_memory::{fetch_ahead, fetch_following, fetched_ahead};
 use shoal_protocol::Error;
 use shoal_types::{Handle, Owners, PartitionId};
 
@@ -79,10 +79,10 @@ impl Pieces {
         Ok(starts.into_iter().zip(&self.nodes).map(|(start, nodes)| start..nodes.len()).collect())
     }
 
-    /// As [`Pieces::add`], for nodes with consecutive places from the `first` on. It is the faster for many.
+    /// As [`Pieces::add`], for some `runs` of consecutive places, given `all` nodes by place. It is the faster for many.
     pub fn add_all(
         &mut self,
-        (first, all): (usize, &[Handle]),
+        (all, runs): (&[Handle], &[Range<usize>]),
         order: Order,
         mut numbering: Option<Numbering>,
         deadline: &Deadline,
@@ -90,23 +90,29 @@ impl Pieces {
         let starts = Vec::from_iter(self.nodes.iter().map(Vec::len));
         let owners = Owners::new(starts.len() as u32);
         numbering.iter_mut().for_each(|it| it.numbers.resize_with(starts.len(), Vec::new));
-        // Only the places are dealt one by one. The other columns follow them while the block is in the core's cache.
-        for (step, block) in all.chunks(BLOCK).enumerate() {
-            deadline.check_at((step * BLOCK).max(1))?;
-            let first = first + step * BLOCK;
-            deal_places((first as u32, block), owners, &mut self.places);
-            if let Some(which) = numbering.as_ref().and_then(|it| it.which) {
-                which[first..][..block.len()].chunks(16).for_each(|it| prefetch_far(&it[0]));
+        let which = numbering.as_ref().and_then(|it| it.which).unwrap_or_default();
+        let parts = |run: &Range<usize>| {
+            let end = run.end;
+            run.clone().step_by(BLOCK / 16).map(move |start| start..end.min(start + BLOCK / 16))
+        };
+        let mut parts = runs.iter().flat_map(parts).peekable();
+        // Only the places are dealt one by one. The other columns follow them while a block is in the core's cache.
+        while parts.peek().is_some() {
+            let mut dealt = 0;
+            while let Some(part) = parts.next_if(|_| dealt < BLOCK) {
+                dealt += part.len();
+                fetch_following(&all[part.clone()]);
+                fetch_following(which.get(part.clone()).unwrap_or_default());
+                deal_places((part.start as u32, &all[part]), owners, &mut self.places);
             }
             for (partition, (nodes, places)) in self.nodes.iter_mut().zip(&self.places).enumerate()
             {
                 let new = &places[nodes.len()..];
-                nodes.extend(new.iter().map(|&place| block[place as usize - first]));
-                numbering
-                    .iter_mut()
-                    .filter(|_| order == Order::Given)
-                    .for_each(|it| it.follow(partition, new));
+                nodes.extend(new.iter().map(|&place| all[place as usize]));
+                let numbering = numbering.iter_mut().filter(|_| order == Order::Given);
+                numbering.for_each(|it| it.follow(partition, new));
             }
+            deadline.check()?;
         }
         for (partition, &start) in starts.iter().enumerate().filter(|_| order == Order::ByRow) {
             deadline.check()?;
@@ -177,8 +183,10 @@ impl Numbering<'_> {
 /// Appends the place of each node, of which this is the `first`, to those of its partition.
 #[inline(never)]
 fn deal_places((first, nodes): (u32, &[Handle]), owners: Owners, places: &mut [Vec<u32>]) {
-    for (place, node) in (first..).zip(fetched_ahead(nodes)) {
-        places[owners.of(node).index()].push(place);
+    for (place, node) in (first..).zip(nodes.iter().copied()) {
+        let own = &mut places[owners.of(node).index()];
+        fetch_ahead(own, own.len());
+        own.push(place);
     }
 }
 
@@ -216,10 +224,11 @@ mod tests {
             for order in [Order::Given, Order::ByRow] {
                 let (mut plain, mut pieces, mut numbers) =
                     (Pieces::default(), Pieces::default(), Vec::new());
-                [&mut plain, &mut pieces].map(|it| it.clear(partitions));
-                for part in [0..700, 700..nodes.len()] {
-                    let (first, own) = (part.start, &nodes[part]);
-                    let added = plain.add((first as u32..).zip(own.iter().copied()), deadline)?;
+                plain.clear(partitions);
+                pieces.clear(partitions);
+                for runs in [[500..700, 0..500], [19_990..20_000, 700..19_990]] {
+                    let places = runs.iter().cloned().flatten();
+                    let added = plain.add(places.map(|at| (at as u32, nodes[at])), deadline)?;
                     for (places, added) in
                         plain.places.iter_mut().zip(added.clone()).filter(|_| order == Order::ByRow)
                     {
@@ -227,7 +236,7 @@ mod tests {
                     }
                     let numbering = Numbering { which: Some(&which), numbers: &mut numbers };
                     assert_eq!(
-                        pieces.add_all((first, own), order, Some(numbering), deadline)?,
+                        pieces.add_all((&nodes, &runs), order, Some(numbering), deadline)?,
                         added
                     );
                 }

@@ -226,13 +226,13 @@ impl Steps<'_> {
         {
             let (range, fanout) =
                 (hop.frontiers[relation.target].clone(), relation.fanouts[hop.number]);
-            let frontier = &nodes(labels, forests, hop.disjoint, relation.target)[range.clone()];
+            let nodes = nodes(labels, forests, hop.disjoint, relation.target);
             let subgraph_of = hop.disjoint.map(|_| forests[relation.target].subgraph_of());
             all.draws.extend_to(range.end);
             if let Some(((seeds, until), subgraphs)) = hop.times_for(relation).zip(subgraph_of) {
                 let asker =
                     |(&node, &at)| (node, seeds[at as usize] ^ relation.salt, until[at as usize]);
-                let askers = frontier.iter().zip(&subgraphs[range.clone()]).map(asker);
+                let askers = nodes[range.clone()].iter().zip(&subgraphs[range.clone()]).map(asker);
                 let (before, output) = (all.draws.edges(), (&mut all.draws, range.start));
                 existing::draw(
                     session,
@@ -248,7 +248,7 @@ impl Steps<'_> {
             let numbering = subgraph_of.map(|which| Numbering { which: Some(which), numbers });
             let dealt = match &dealt_at[relation.target] {
                 Some(first) => pieces.repeat(first, numbering),
-                None => pieces.add_all((range.start, frontier), order, numbering, &deadline)?,
+                None => pieces.add_all((nodes, &[range]), order, numbering, &deadline)?,
             };
             dealt_at[relation.target] = Some(dealt.clone());
             let work = Work::Draw { seed: hop.seed ^ relation.salt, fanout };
@@ -328,6 +328,8 @@ impl Steps<'_> {
                 .map(|it| it.newborn(&forests[at].subgraph_of()[..counts[0]]))
                 .unwrap_or_default()
         }));
+        let timed = forests.iter().take(counts.len()).filter(|_| until.is_some());
+        let runs = Vec::from_iter(timed.map(Forest::runs_by_subgraph));
         let groups_of = |at| {
             Vec::from_iter(
                 sample.groups.iter().copied().filter(|&it| schema.type_index(it) == Some(at)),
@@ -340,6 +342,7 @@ impl Steps<'_> {
                 which: subgraph_of(at),
                 clock: *clock,
                 newborn: &newborn[at],
+                runs: Some(&runs[at]),
             });
             let ids = Want { table: own.table, work: Work::Ids, nodes, as_of };
             wants.extend(groups.is_empty().then_some(ids));

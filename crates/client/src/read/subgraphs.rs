@@ -7,9 +7,9 @@
 
 use std::iter::successors;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use shoal_memory::fetch_following;
+use shoal_memory::{fetch_all, fetch_following};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_types::Handle;
@@ -17,16 +17,18 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::draws::{Draws, STRETCH, edges_of};
 use super::edges::Growth;
-use super::numbers::Room;
+use super::numbers::Numbers;
 use crate::cores::Team;
 use crate::options::Deadline;
+
+/// While new nodes are put in order, those of the shoot this many ahead are prefetched.
+const SHOOTS_AHEAD: usize = 3;
 
 /// The subgraphs of a batch so far.
 #[derive(Default)]
 pub struct Forest {
-    /// By label, each node. The rest is room.
+    /// By label, each node and the subgraph that it is in.
     nodes: Vec<Handle>,
-    /// By label, the subgraph that each node is in.
     subgraph_of: Vec<u32>,
     runs: Runs,
     /// Working memory. The shoots are in the order in which they are labelled.
@@ -59,9 +61,8 @@ struct Shoot {
     relation: u32,
     lists: Range<u32>,
     edges: Range<u32>,
-    /// Where in the room for nodes it puts those that are new to the subgraph, and how many they are.
-    first_found: u32,
-    found: AtomicU32,
+    /// The first number that it gives to a node which is new to the subgraph, and the one after its last.
+    found: [AtomicU32; 2],
 }
 
 /// The indices of a hop's shoots, subgraph after subgraph.
@@ -74,7 +75,7 @@ struct BySubgraph {
 
 /// The working memory of one thread.
 struct Desk {
-    table: Room,
+    numbers: Numbers,
     stretch: Box<[Handle; STRETCH]>,
     label_of: Vec<u32>,
 }
@@ -91,7 +92,7 @@ struct Hop<'a> {
 impl Forest {
     /// The batch's nodes, by label.
     pub fn nodes(&self) -> &[Handle] {
-        &self.nodes[..self.subgraph_of.len()]
+        &self.nodes
     }
 
     /// By label, the number of the seed in whose subgraph each node is.
@@ -99,15 +100,23 @@ impl Forest {
         &self.subgraph_of
     }
 
+    /// All labels, in runs, one subgraph after another.
+    pub fn runs_by_subgraph(&self) -> Vec<Range<usize>> {
+        let mut all = Vec::with_capacity(self.runs.all.len());
+        let subgraphs = 0..self.runs.latest.len();
+        all.extend(subgraphs.flat_map(|it| self.runs.of(it)).map(|run| indices(&run.labels)));
+        all
+    }
+
     /// Starts a batch of this many `subgraphs`, that has only its seeds. Those of this type come with their subgraphs.
     pub fn begin(&mut self, subgraphs: usize, seeds: impl Iterator<Item = (usize, Handle)>) {
+        self.nodes.clear();
         self.subgraph_of.clear();
         self.runs.all.clear();
         self.runs.latest.clear();
         self.runs.latest.resize(subgraphs, None);
-        for (label, (subgraph, seed)) in seeds.enumerate() {
-            self.nodes.resize(self.nodes.len().max(label + 1), seed);
-            self.nodes[label] = seed;
+        for (subgraph, seed) in seeds {
+            self.nodes.push(seed);
             self.subgraph_of.push(subgraph as u32);
             self.runs.add(subgraph as u32, 1);
         }
@@ -121,14 +130,12 @@ impl Forest {
         team: Team,
     ) -> Result<(), Error> {
         let mut shoots = std::mem::take(&mut all[source].shoots);
-        let room = list_shoots((all, source), relations, &mut shoots, team.deadline);
+        list_shoots(all, relations, &mut shoots, team.deadline)?;
         all[source].shoots = shoots;
-        let (room, known) = (room?, all[source].subgraph_of.len());
         let Self { nodes, subgraph_of, runs, shoots, by_subgraph, desks } = &mut all[source];
         if shoots.is_empty() {
             return Ok(());
         }
-        nodes.resize(nodes.len().max(room), Handle::default());
         by_subgraph.sort(shoots, runs.latest.len());
         desks.resize_with(desks.len().max(team.threads), Desk::default);
         let relations = Vec::from_iter(relations.iter_mut().map(|it| {
@@ -136,45 +143,44 @@ impl Forest {
             (it.draws, &*labels.expect("they are alike"))
         }));
 
-        let (earlier, found) = nodes.split_at_mut(known);
-        let found = &*<[AtomicU64]>::mut_from_bytes(found.as_mut_bytes()).expect("they are alike");
+        let shares = Vec::from_iter(by_subgraph.shares(team.threads));
         let hop = Hop { relations: &relations, shoots, by_subgraph, runs };
-        team.map(by_subgraph.shares(team.threads).zip(&mut *desks), |(own, desk), deadline| {
-            let outcome = hop.number(own, (earlier, found), desk, deadline);
-            desk.table.shrink();
-            outcome
+        team.map(shares.iter().zip(&mut *desks), |(own, desk), deadline| {
+            hop.number(own.clone(), nodes, desk, deadline)
         })?;
 
-        for (step, shoot) in (1..).zip(&*shoots) {
-            team.deadline.check_at(step)?;
-            let (first, count) = (known + shoot.first_found as usize, shoot.found.load(Relaxed));
-            let labels = subgraph_of.len()..subgraph_of.len() + count as usize;
-            if labels.end > MAX_BATCH_NODES {
+        let found = |shoot: &Shoot| {
+            let desk = shares.partition_point(|it| it.end <= shoot.subgraph as usize);
+            desks[desk].numbers.nodes(shoot.found[0].load(Relaxed)..shoot.found[1].load(Relaxed))
+        };
+        for (at, shoot) in shoots.iter().enumerate() {
+            team.deadline.check_at(at + 1)?;
+            shoots.get(at + SHOOTS_AHEAD).inspect(|later| fetch_all(found(later)));
+            let found = found(shoot);
+            if nodes.len() + found.len() > MAX_BATCH_NODES {
                 return Err(Error::too_large());
             }
-            fetch_following(&nodes[first..][..shoot.edges.len()]);
-            nodes.copy_within(first..first + labels.len(), labels.start);
-            subgraph_of.resize(labels.end, shoot.subgraph);
-            runs.add(shoot.subgraph, count);
+            nodes.extend_from_slice(found);
+            subgraph_of.resize(nodes.len(), shoot.subgraph);
+            runs.add(shoot.subgraph, found.len() as u32);
         }
 
         let hop = Hop { relations: &relations, shoots, by_subgraph, runs };
-        team.map(by_subgraph.shares(team.threads).zip(desks), |(own, desk), deadline| {
+        team.map(shares.into_iter().zip(desks), |(own, desk), deadline| {
             hop.label(own, &mut desk.label_of, deadline)
         })
         .map(drop)
     }
 }
 
-/// Divides each relation's edges among the runs that drew them. Returns how many nodes `source` has if all are new.
+/// Divides each relation's edges among the runs that drew them.
 fn list_shoots(
-    (all, source): (&[Forest], usize),
+    all: &[Forest],
     relations: &[Growth],
     shoots: &mut Vec<Shoot>,
     deadline: &Deadline,
-) -> Result<usize, Error> {
+) -> Result<(), Error> {
     shoots.clear();
-    let mut earlier = 0;
     for (relation, Growth { target, frontier, draws, .. }) in (0..).zip(relations) {
         let (runs, mut end) = (&all[*target].runs.all, 0);
         let run_at = |label| runs.partition_point(|run| (run.labels.start as usize) < label);
@@ -188,54 +194,48 @@ fn list_shoots(
                 relation,
                 lists: run.labels.clone(),
                 edges: start..end,
-                first_found: earlier + start,
-                found: AtomicU32::new(0),
+                found: Default::default(),
             }));
         }
-        earlier += end;
     }
-    Ok(all[source].subgraph_of.len() + earlier as usize)
+    Ok(())
 }
 
 impl Hop<'_> {
     /// Gives each neighbor of some `subgraphs` its local number, which is the next one if its subgraph does not have it yet.
-    /// `earlier` has the nodes of the hops before, and `found` is the room for this one's.
+    /// `earlier` has the nodes of the hops before.
     fn number(
         &self,
         subgraphs: Range<usize>,
-        (earlier, found): (&[Handle], &[AtomicU64]),
-        Desk { table, stretch, .. }: &mut Desk,
+        earlier: &[Handle],
+        Desk { numbers, stretch, .. }: &mut Desk,
         deadline: &Deadline,
     ) -> Result<(), Error> {
         let mut pace = Pace { deadline, steps: 0 };
+        numbers.clear();
         for subgraph in subgraphs.filter(|&it| !self.by_subgraph.of(it).is_empty()) {
-            let edges: usize = self.shoots_of(subgraph).map(|it| it.edges.len()).sum();
-            let mut table = table.table(self.runs.size(subgraph) as usize + edges, deadline)?;
+            let edges = self.shoots_of(subgraph).map(|it| it.edges.len()).sum();
+            let first = numbers.begin(self.runs.size(subgraph), edges, deadline)?;
             for run in self.runs.of(subgraph) {
-                fetch_following(&earlier[indices(&run.labels)]);
-                for (number, &node) in (run.first_number..).zip(&earlier[indices(&run.labels)]) {
-                    // A seed that the look-up did not find is nobody's neighbor.
-                    if node < Handle::MAX {
-                        table.go_to(number);
-                        table.find_or_put(node);
-                    }
-                    deadline.check_at(1 + number as usize)?;
+                let (nodes, first) = (&earlier[indices(&run.labels)], first + run.first_number);
+                fetch_following(nodes);
+                for (first, nodes) in (first..).step_by(STRETCH).zip(nodes.chunks(STRETCH)) {
+                    numbers.put(first, nodes);
+                    pace.step(nodes.len())?;
                 }
             }
-            table.go_to(self.runs.size(subgraph));
             for shoot in self.shoots_of(subgraph) {
                 let (draws, labels) = self.relations[shoot.relation as usize];
                 let mut labels = &labels[indices(&shoot.edges)];
-                let (found, mut count) = (&found[shoot.first_found as usize..][..labels.len()], 0);
                 fetch_following(&draws.lists[indices(&shoot.lists)]);
                 fetch_following(labels);
-                fetch_following(found);
+                shoot.found[0].store(numbers.next(), Relaxed);
                 draws.in_stretches(indices(&shoot.lists), stretch, |neighbors| {
                     let labels = labels.split_off(..neighbors.len()).expect("each has a label");
-                    count += table.number_all(neighbors, labels, &found[count..]);
+                    numbers.number(neighbors, labels);
                     pace.step(neighbors.len())
                 })?;
-                shoot.found.store(count as u32, Relaxed);
+                shoot.found[1].store(numbers.next(), Relaxed);
             }
         }
         Ok(())
@@ -249,8 +249,11 @@ impl Hop<'_> {
         deadline: &Deadline,
     ) -> Result<(), Error> {
         let mut pace = Pace { deadline, steps: 0 };
-        for subgraph in subgraphs.filter(|&it| !self.by_subgraph.of(it).is_empty()) {
-            label_of.resize(self.runs.size(subgraph) as usize, 0);
+        for subgraph in subgraphs {
+            let Some(last) = self.shoots_of(subgraph).next_back() else { continue };
+            let size = self.runs.size(subgraph);
+            let first = last.found[1].load(Relaxed) - size;
+            label_of.resize(label_of.len().max(size as usize), 0);
             for run in self.runs.of(subgraph) {
                 let own = &mut label_of[run.first_number as usize..][..run.labels.len()];
                 own.iter_mut().zip(run.labels.clone()).for_each(|(it, label)| *it = label);
@@ -259,14 +262,16 @@ impl Hop<'_> {
             for shoot in self.shoots_of(subgraph) {
                 let labels = &self.relations[shoot.relation as usize].1[indices(&shoot.edges)];
                 fetch_following(labels);
-                labels.iter().for_each(|it| it.store(label_of[it.load(Relaxed) as usize], Relaxed));
+                for label in labels {
+                    label.store(label_of[(label.load(Relaxed) - first) as usize], Relaxed);
+                }
                 pace.step(labels.len())?;
             }
         }
         Ok(())
     }
 
-    fn shoots_of(&self, subgraph: usize) -> impl Iterator<Item = &Shoot> {
+    fn shoots_of(&self, subgraph: usize) -> impl DoubleEndedIterator<Item = &Shoot> {
         self.by_subgraph.of(subgraph).iter().map(|&at| &self.shoots[at as usize])
     }
 }
@@ -325,7 +330,7 @@ impl BySubgraph {
 impl Default for Desk {
     fn default() -> Self {
         let stretch = Box::new([Handle::default(); STRETCH]);
-        Self { table: Room::default(), stretch, label_of: Vec::new() }
+        Self { numbers: Numbers::default(), stretch, label_of: Vec::new() }
     }
 }
 
