@@ -57,6 +57,7 @@ mod subgraphs;
 mod tables;
 mod task;
 mod times;
+mod trays;
 mod turn;
 
 pub use shoal_scheduler::Wanted;

@@ -2,17 +2,16 @@
 
 use std::ops::Range;
 
-use shoal_memory::{fetch_ahead, fetch_following, fetched_ahead};
+use shoal_memory::{fetch_following, fetched_ahead};
 use shoal_protocol::Error;
 use shoal_types::{Handle, Owners, PartitionId};
 
+use super::trays::{Columns, TRAY, Trays};
 use crate::options::Deadline;
 
 const PLACE_BITS: u32 = u64::BITS - Handle::BITS;
 /// The most bits by which one pass sorts.
 const DIGIT_BITS: u32 = 11;
-/// This many nodes are dealt at a time.
-const BLOCK: usize = 4 * Deadline::STEPS;
 
 /// The order of the nodes within a piece.
 #[derive(Clone, Copy, PartialEq)]
@@ -88,38 +87,26 @@ impl Pieces {
         deadline: &Deadline,
     ) -> Result<Vec<Range<usize>>, Error> {
         let starts = Vec::from_iter(self.nodes.iter().map(Vec::len));
-        let owners = Owners::new(starts.len() as u32);
         numbering.iter_mut().for_each(|it| it.numbers.resize_with(starts.len(), Vec::new));
-        let which = numbering.as_ref().and_then(|it| it.which).unwrap_or_default();
-        let parts = |run: &Range<usize>| {
-            let end = run.end;
-            run.clone().step_by(BLOCK / 16).map(move |start| start..end.min(start + BLOCK / 16))
-        };
-        let mut parts = runs.iter().flat_map(parts).peekable();
-        // Only the places are dealt one by one. The other columns follow them while a block is in the core's cache.
-        while parts.peek().is_some() {
-            let mut dealt = 0;
-            while let Some(part) = parts.next_if(|_| dealt < BLOCK) {
-                dealt += part.len();
-                fetch_following(&all[part.clone()]);
-                fetch_following(which.get(part.clone()).unwrap_or_default());
-                deal_places((part.start as u32, &all[part]), owners, &mut self.places);
-            }
-            for (partition, (nodes, places)) in self.nodes.iter_mut().zip(&self.places).enumerate()
-            {
-                let new = &places[nodes.len()..];
-                nodes.extend(new.iter().map(|&place| all[place as usize]));
-                let numbering = numbering.iter_mut().filter(|_| order == Order::Given);
-                numbering.for_each(|it| it.follow(partition, new));
-            }
-            deadline.check()?;
+        let mut has_numbers = false;
+        if runs.iter().map(Range::len).sum::<usize>() < 2 * TRAY * starts.len() {
+            self.add(runs.iter().cloned().flatten().map(|at| (at as u32, all[at])), deadline)?;
+        } else {
+            let own = numbering.as_mut().filter(|it| it.which.is_some() && order == Order::Given);
+            has_numbers = own.is_some();
+            let (which, numbers) =
+                own.map(|it| (it.which, &mut it.numbers[..])).unwrap_or_default();
+            let columns = Columns { nodes: &mut self.nodes, places: &mut self.places, numbers };
+            deal_by_trays((all, which, runs), columns, deadline)?;
         }
-        for (partition, &start) in starts.iter().enumerate().filter(|_| order == Order::ByRow) {
-            deadline.check()?;
-            self.sort(partition, start);
-            numbering
-                .iter_mut()
-                .for_each(|it| it.follow(partition, &self.places[partition][start..]));
+        for (partition, &start) in starts.iter().enumerate() {
+            if order == Order::ByRow {
+                deadline.check()?;
+                self.sort(partition, start);
+            }
+            for numbering in numbering.iter_mut().filter(|_| !has_numbers) {
+                numbering.follow(partition, &self.places[partition][start..], deadline)?;
+            }
         }
         Ok(starts.into_iter().zip(&self.nodes).map(|(start, nodes)| start..nodes.len()).collect())
     }
@@ -170,24 +157,62 @@ impl Pieces {
 
 impl Numbering<'_> {
     /// Appends the numbers of some places to a partition's.
-    fn follow(&mut self, partition: usize, places: &[u32]) {
-        match self.which {
-            Some(which) => {
-                self.numbers[partition].extend(places.iter().map(|&it| which[it as usize]))
-            }
-            None => self.numbers[partition].extend_from_slice(places),
+    fn follow(
+        &mut self,
+        partition: usize,
+        places: &[u32],
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
+        for (step, places) in places.chunks(Deadline::STEPS).enumerate() {
+            deadline.check_at((step * Deadline::STEPS).max(1))?;
+            let number = |&place: &u32| self.which.map_or(place, |which| which[place as usize]);
+            self.numbers[partition].extend(places.iter().map(number));
         }
+        Ok(())
     }
 }
 
-/// Appends the place of each node, of which this is the `first`, to those of its partition.
-#[inline(never)]
-fn deal_places((first, nodes): (u32, &[Handle]), owners: Owners, places: &mut [Vec<u32>]) {
-    for (place, node) in (first..).zip(nodes.iter().copied()) {
-        let own = &mut places[owners.of(node).index()];
-        fetch_ahead(own, own.len());
-        own.push(place);
+/// Deals some `runs` of `all` nodes, and of their numbers if those are given.
+fn deal_by_trays(
+    (all, which, runs): (&[Handle], Option<&[u32]>, &[Range<usize>]),
+    columns: Columns,
+    deadline: &Deadline,
+) -> Result<(), Error> {
+    const PART: usize = 256;
+    let (partitions, mut dealt) = (columns.nodes.len(), 0);
+    let (owners, mut trays) = (Owners::new(partitions as u32), Trays::new(columns));
+    for run in runs {
+        for first in run.clone().step_by(PART) {
+            let part = first..run.end.min(first + PART);
+            let (nodes, numbers) =
+                (&all[part.clone()], which.map_or(&[0; PART][..], |it| &it[part]));
+            fetch_following(nodes);
+            which.inspect(|_| fetch_following(numbers));
+            // The usual counts of partitions need no division, unless there is a placeholder.
+            let is_plain = |node: Handle| node <= Handle::MAX;
+            let mask = partitions - 1;
+            match partitions.is_power_of_two() {
+                true => trays.deal(first as u32, (nodes, numbers), move |it| {
+                    if is_plain(it) { it.0 as usize & mask } else { placeholder_owner(owners, it) }
+                }),
+                false => {
+                    trays.deal(first as u32, (nodes, numbers), move |it| owners.of(it).index())
+                }
+            }
+            dealt += nodes.len();
+            if dealt >= Deadline::STEPS {
+                deadline.check()?;
+                dealt = 0;
+            }
+        }
     }
+    trays.finish();
+    Ok(())
+}
+
+#[cold]
+fn placeholder_owner(owners: Owners, node: Handle) -> usize {
+    owners.of(node).index()
 }
 
 /// A radix sort of `values` by some of their bits.
@@ -217,11 +242,14 @@ mod tests {
     #[test]
     fn each_node_keeps_its_place_and_number_in_either_order() -> Result<(), Error> {
         let deadline = &Deadline::new(&crate::Call::default(), &crate::Options::default());
-        for (partitions, bits) in [(1, 8), (7, 23), (24, 31), (300, 20)] {
+        for (partitions, bits) in [(1, 8), (7, 23), (8, 40), (24, 31), (300, 20)] {
             let mut random = fastrand::Rng::with_seed(bits);
-            let nodes = Vec::from_iter((0..20_000).map(|_| Handle(random.u64(..1 << bits))));
+            let mut nodes = Vec::from_iter((0..20_000).map(|_| Handle(random.u64(..1 << bits))));
             let which = Vec::from_iter((0..20_000).map(|_| random.u32(..)));
-            for order in [Order::Given, Order::ByRow] {
+            for order in [Order::ByRow, Order::Given] {
+                for at in (0..20_000).step_by(999).filter(|_| order == Order::Given) {
+                    nodes[at] = Handle::unlocated(shoal_types::NodeId(at as i64));
+                }
                 let (mut plain, mut pieces, mut numbers) =
                     (Pieces::default(), Pieces::default(), Vec::new());
                 plain.clear(partitions);

@@ -9,6 +9,7 @@ use std::iter::successors;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use prefetch_index::prefetch_index;
 use shoal_memory::{fetch_all, fetch_following};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_BATCH_NODES;
@@ -272,14 +273,14 @@ impl Hop<'_> {
     }
 
     fn shoots_of(&self, subgraph: usize) -> impl DoubleEndedIterator<Item = &Shoot> {
-        self.by_subgraph.of(subgraph).iter().map(|&at| &self.shoots[at as usize])
+        self.by_subgraph.of(subgraph).iter().map(|&at| in_turn(self.shoots, at))
     }
 }
 
 impl Runs {
     /// A subgraph's runs, the latest first.
     fn of(&self, subgraph: usize) -> impl Iterator<Item = &Run> {
-        let run = |at: Option<u32>| at.map(|at| &self.all[at as usize]);
+        let run = |at: Option<u32>| at.map(|at| in_turn(&self.all, at));
         successors(run(self.latest[subgraph]), move |it| run(it.earlier))
     }
 
@@ -350,6 +351,13 @@ impl Pace<'_> {
         self.steps = 0;
         self.deadline.check()
     }
+}
+
+/// A run or a shoot of one subgraph. Those of the next subgraphs follow it, and are fetched.
+#[inline]
+fn in_turn<T>(all: &[T], at: u32) -> &T {
+    prefetch_index(all, at as usize + 4);
+    &all[at as usize]
 }
 
 fn indices(range: &Range<u32>) -> Range<usize> {
