@@ -10,6 +10,18 @@ use crate::copy::{self, CAN_STREAM, LINE_BYTES};
 const PREFETCHED_BYTES: usize = 1024;
 /// This much goes to the first level of cache. Prefetches to the second are more often dropped.
 const NEAR_BYTES: usize = 256;
+/// Streaming only the inner lines pays for rows of this width, in a matrix too large for a core's cache.
+const LEAST_INNER_BYTES: usize = 256;
+const LARGE_BYTES: usize = 1 << 20;
+
+/// Which lines of a row are written past the processor's caches.
+#[derive(Clone, Copy, PartialEq)]
+enum Streamed {
+    None,
+    /// Those that it does not share with another row.
+    Inner,
+    All,
+}
 
 /// Rows of one width, end to end.
 ///
@@ -23,9 +35,7 @@ pub struct Matrix<'a> {
     start: *mut u8,
     rows: usize,
     row_bytes: usize,
-    /// Whether non-temporal stores can be used: rows are whole cache lines, and the processor has
-    /// them.
-    streams: bool,
+    streamed: Streamed,
     memory: PhantomData<&'a [u8]>,
 }
 
@@ -43,13 +53,12 @@ impl<'a> Matrix<'a> {
     /// The bytes must stay mapped for `'a`, and no reference may point into them meanwhile.
     pub(crate) unsafe fn from_raw(start: *mut u8, bytes: usize, row_bytes: usize) -> Self {
         let rows = bytes.checked_div(row_bytes).unwrap_or(usize::MAX);
-        Self {
-            start,
-            rows,
-            row_bytes,
-            streams: CAN_STREAM && (start.addr() | row_bytes).is_multiple_of(LINE_BYTES),
-            memory: PhantomData,
-        }
+        let streamed = match CAN_STREAM {
+            true if (start.addr() | row_bytes).is_multiple_of(LINE_BYTES) => Streamed::All,
+            true if row_bytes >= LEAST_INNER_BYTES && bytes >= LARGE_BYTES => Streamed::Inner,
+            _ => Streamed::None,
+        };
+        Self { start, rows, row_bytes, streamed, memory: PhantomData }
     }
 
     /// How many rows fit.
@@ -68,7 +77,7 @@ impl<'a> Matrix<'a> {
     /// Overwrites a row, and fetches a `later` one of the source meanwhile.
     #[inline(always)]
     pub fn put_before(&self, at: usize, row: &[u8], later: LaterRow) {
-        if !self.streams {
+        if self.streamed != Streamed::All {
             later.fetch_all(row);
             return self.put(at, row);
         }
@@ -103,8 +112,14 @@ impl<'a> Matrix<'a> {
     /// Starts to bring in what [`Matrix::put`] must read before it can write a row.
     #[inline]
     pub fn prefetch_for_put(&self, at: usize) {
-        if !self.streams {
-            self.prefetch(at);
+        match self.streamed {
+            Streamed::None => self.prefetch(at),
+            Streamed::Inner => {
+                let ends = [self.row(at), self.row(at).wrapping_add(self.row_bytes)];
+                let shared = ends.into_iter().filter(|it| !it.addr().is_multiple_of(LINE_BYTES));
+                shared.for_each(|line| copy::prefetch(line));
+            }
+            Streamed::All => {}
         }
     }
 
@@ -125,12 +140,19 @@ impl<'a> Matrix<'a> {
     #[inline]
     unsafe fn copy(&self, at: usize, source: *const u8) {
         let target = self.row(at);
-        // SAFETY: source and target are each a row long. If `streams` is set, the target is also made
-        // of whole cache lines, as `stream` requires.
+        // SAFETY: source and target are each a row long. What is streamed is made of whole cache lines of the
+        // target, as `stream` requires. A row with inner lines is longer than its `head`.
         unsafe {
-            match self.streams {
-                true => copy::stream(source, target, self.row_bytes),
-                false => copy::copy(source, target, self.row_bytes),
+            match self.streamed {
+                Streamed::All => copy::stream(source, target, self.row_bytes),
+                Streamed::None => copy::copy(source, target, self.row_bytes),
+                Streamed::Inner => {
+                    let head = target.addr().wrapping_neg() % LINE_BYTES;
+                    let end = self.row_bytes - (self.row_bytes - head) % LINE_BYTES;
+                    copy::copy(source, target, head);
+                    copy::stream(source.add(head), target.add(head), end - head);
+                    copy::copy(source.add(end), target.add(end), self.row_bytes - end);
+                }
             }
         }
     }

@@ -16,6 +16,22 @@ fn a_row_of_any_width_is_copied_and_its_neighbors_are_left_alone() {
     }
 }
 
+#[test]
+fn wide_rows_of_a_large_matrix_are_whole_wherever_they_begin_in_a_cache_line() {
+    for width in [255, 256, 257, 319, 400, 2408] {
+        let mut bytes = vec![0; (1 << 20) + 1];
+        let (mut expected, matrix) = (bytes.clone(), Matrix::new(&mut bytes[1..], width));
+        for at in (0..matrix.rows()).rev().filter(|at| at % 3 > 0) {
+            let row = Vec::from_iter((1..=255).cycle().skip(at % 255).take(width));
+            matrix.prefetch_for_put(at);
+            matrix.put(at, &row);
+            expected[1 + at * width..][..width].copy_from_slice(&row);
+        }
+        drop(matrix);
+        assert!(bytes == expected, "rows of {width} bytes");
+    }
+}
+
 /// `make sanitize` runs this under ThreadSanitizer, which reports a plain copy here.
 #[test]
 fn threads_may_write_and_read_one_row_at_once() {
