@@ -32,8 +32,10 @@ use crate::process::{Pid, lock};
 /// Smaller arrays come from the allocator.
 const MAPPED_BYTES: usize = 256 << 10;
 
-/// The idle mappings that a pool keeps in any case: those of a few batches.
+/// The idle mappings that a pool keeps in any case: those of a few batches without types.
 const KEPT_IDLE: usize = 24;
+/// A batch with types has many more arrays. The pool need not learn to keep those of this many batches.
+const KEPT_BATCHES: usize = 4;
 /// A mapping beyond those is freed once it has been idle for this long.
 const LONGEST_IDLE: Duration = Duration::from_secs(60);
 /// The pool remembers the sizes of this many freed mappings, which is enough for all the batches that a
@@ -127,6 +129,12 @@ impl Idle {
         self.mappings.iter_mut().rposition(|(mapped, _)| mapped.suits(bytes, shared))
     }
 
+    /// Whether a shared mapping suits an array of this size. If so it is the spare, and not idle for nothing.
+    fn has_spare(&mut self, bytes: usize, now: Instant) -> bool {
+        let spare = self.position(bytes, true).and_then(|at| self.mappings.remove(at));
+        spare.map(|(spare, _)| self.mappings.push_back((spare, now))).is_some()
+    }
+
     /// Keeps a mapping, and returns one that there is no longer any reason to keep.
     fn put(&mut self, mapped: Mapped, now: Instant) -> Option<Mapped> {
         self.mappings.push_back((mapped, now));
@@ -162,13 +170,21 @@ impl Pool {
         Ok(Buffer { memory, len, element: PhantomData })
     }
 
+    /// Notes that a batch has this many arrays in mappings.
+    pub fn note_batch(&self, arrays: usize) {
+        if let Some(extra) = (KEPT_BATCHES * arrays).checked_sub(KEPT_IDLE) {
+            let mut idle = lock(&self.idle);
+            idle.extra = idle.extra.max(extra);
+        }
+    }
+
     fn array(self: &Arc<Self>, bytes: usize, writers: Writers) -> std::io::Result<Array> {
         let shared = writers != Writers::Client;
         let mut idle = lock(&self.idle);
         let used = idle.take(bytes, shared).map(|mapped| mapped.array);
         // A spare is made only once an array has been reused, so a program that reads only once does
         // not pay for one.
-        let lacks_spare = shared && used.is_some() && idle.position(bytes, true).is_none();
+        let lacks_spare = shared && used.is_some() && !idle.has_spare(bytes, Instant::now());
         drop(idle);
         if lacks_spare {
             self.make_spare(bytes);
@@ -239,6 +255,10 @@ impl Buffer<u8> {
 }
 
 impl<T> Buffer<T> {
+    pub(crate) fn is_mapped(&self) -> bool {
+        matches!(self.memory, Memory::Mapped(..))
+    }
+
     /// The memory that later arrays will use again, unless this one is too small for the pool.
     pub fn region(&self) -> Option<Region> {
         match &self.memory {
@@ -312,6 +332,29 @@ mod tests {
         let take = |_| pool.take::<u8>(MAPPED_BYTES, Writers::Client).unwrap();
         let mut arrays: Vec<_> = (0..count).map(take).collect();
         arrays.iter_mut().map(|array| usize::from(std::mem::replace(&mut array[0], 1) == 0)).sum()
+    }
+
+    #[test]
+    fn the_arrays_of_a_few_batches_with_types_are_made_only_once() {
+        let (pool, arrays) = (Arc::<Pool>::default(), KEPT_IDLE + 3);
+        pool.note_batch(arrays);
+        assert_eq!([3 * arrays; 3].map(|count| burst(&pool, count)), [3 * arrays, 0, 0]);
+    }
+
+    #[test]
+    fn a_spare_is_kept_for_as_long_as_arrays_of_its_size_are_taken() -> std::io::Result<()> {
+        let (pool, later) = (Arc::<Pool>::default(), Instant::now() + 2 * LONGEST_IDLE);
+        pool.note_batch(KEPT_IDLE);
+        pool.give_back(Mapped { array: Array::shared(MAPPED_BYTES)?, stragglers: Vec::new() });
+        burst(&pool, 2 * KEPT_IDLE);
+        let mut idle = lock(&pool.idle);
+        for _ in 0..2 * KEPT_IDLE {
+            assert!(idle.has_spare(MAPPED_BYTES, later));
+            let mapped = idle.take(MAPPED_BYTES, false).unwrap();
+            idle.put(mapped, later);
+        }
+        assert_eq!(idle.mappings.len(), KEPT_IDLE);
+        Ok(())
     }
 
     #[test]

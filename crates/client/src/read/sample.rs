@@ -135,6 +135,7 @@ impl Steps<'_> {
 
         let nodes = self.fetch_nodes(sample, disjoint, node_counts)?;
         let edges = self.finish_edges(plan, edge_counts)?;
+        self.scratch.fetcher.buffers.note_batch(mapped_arrays(&nodes, &edges));
         let (epoch, lag) = (self.session.epoch, self.session.lag());
         Ok(TypedBatch {
             nodes,
@@ -394,6 +395,16 @@ impl Steps<'_> {
             Ok(BatchEdges { table: relation.table(), edge_index, values, num_sampled_edges })
         })
     }
+}
+
+/// How many of a batch's arrays are large enough to have mappings.
+fn mapped_arrays(nodes: &[BatchNodes], edges: &[BatchEdges]) -> usize {
+    let of_nodes = nodes.iter().flat_map(|it| it.batch.iter().chain([&it.n_id]));
+    let values = edges.iter().flat_map(|it| [&it.values.time, &it.values.e_id]).flatten();
+    let integers = of_nodes.chain(values).chain(edges.iter().map(|it| &it.edge_index));
+    let rows = nodes.iter().flat_map(|it| &it.features).map(|it| &it.1);
+    let bytes = rows.chain(edges.iter().flat_map(|it| &it.values.edge_attr));
+    integers.filter(|it| it.is_mapped()).count() + bytes.filter(|it| it.is_mapped()).count()
 }
 
 /// A batch's nodes of one type so far, by label.
