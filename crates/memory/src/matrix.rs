@@ -67,7 +67,7 @@ impl<'a> Matrix<'a> {
     }
 
     /// Overwrites a row.
-    #[inline]
+    #[inline(always)]
     pub fn put(&self, at: usize, row: &[u8]) {
         assert_eq!(row.len(), self.row_bytes);
         // SAFETY: `row` is a row long, and as a reference it lies outside this matrix.
@@ -110,7 +110,7 @@ impl<'a> Matrix<'a> {
     }
 
     /// Starts to bring in what [`Matrix::put`] must read before it can write a row.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_for_put(&self, at: usize) {
         match self.streamed {
             Streamed::None => self.prefetch(at),
@@ -137,24 +137,31 @@ impl<'a> Matrix<'a> {
 
     /// # Safety
     /// A row's worth of bytes must be readable at `source`.
-    #[inline]
+    #[inline(always)]
     unsafe fn copy(&self, at: usize, source: *const u8) {
         let target = self.row(at);
-        // SAFETY: source and target are each a row long. What is streamed is made of whole cache lines of the
-        // target, as `stream` requires. A row with inner lines is longer than its `head`.
+        // SAFETY: source and target are each a row long, and `streamed` says which shape the target has.
         unsafe {
             match self.streamed {
                 Streamed::All => copy::stream(source, target, self.row_bytes),
                 Streamed::None => copy::copy(source, target, self.row_bytes),
-                Streamed::Inner => {
-                    let head = target.addr().wrapping_neg() % LINE_BYTES;
-                    let end = self.row_bytes - (self.row_bytes - head) % LINE_BYTES;
-                    copy::copy(source, target, head);
-                    copy::stream(source.add(head), target.add(head), end - head);
-                    copy::copy(source.add(end), target.add(end), self.row_bytes - end);
-                }
+                Streamed::Inner => stream_inner_lines(source, target, self.row_bytes),
             }
         }
+    }
+}
+
+/// # Safety
+/// As for [`copy::copy`], with at least a cache line of `bytes`.
+#[inline(never)]
+unsafe fn stream_inner_lines(source: *const u8, target: *mut u8, bytes: usize) {
+    let head = target.addr().wrapping_neg() % LINE_BYTES;
+    let end = bytes - (bytes - head) % LINE_BYTES;
+    // SAFETY: the caller's promise. The target has whole cache lines from `head` to `end`, as `stream` requires.
+    unsafe {
+        copy::copy(source, target, head);
+        copy::stream(source.add(head), target.add(head), end - head);
+        copy::copy(source.add(end), target.add(end), bytes - end);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shoal_memory::{fetch_following, fetched_ahead};
+use shoal_memory::{fetch_all, fetch_following, fetched_ahead};
 use shoal_protocol::Error;
 use shoal_types::{Handle, Owners, PartitionId};
 
@@ -179,15 +179,22 @@ fn deal_by_trays(
     deadline: &Deadline,
 ) -> Result<(), Error> {
     const PART: usize = 256;
+    const RUNS_AHEAD: usize = 2;
     let (partitions, mut dealt) = (columns.nodes.len(), 0);
     let (owners, mut trays) = (Owners::new(partitions as u32), Trays::new(columns));
-    for run in runs {
+    for (at, run) in runs.iter().enumerate() {
+        if let Some(later) = runs.get(at + RUNS_AHEAD) {
+            fetch_all(&all[later.clone()]);
+            which.inspect(|it| fetch_all(&it[later.clone()]));
+        }
         for first in run.clone().step_by(PART) {
             let part = first..run.end.min(first + PART);
             let (nodes, numbers) =
                 (&all[part.clone()], which.map_or(&[0; PART][..], |it| &it[part]));
-            fetch_following(nodes);
-            which.inspect(|_| fetch_following(numbers));
+            if first + PART < run.end {
+                fetch_following(nodes);
+                which.inspect(|_| fetch_following(numbers));
+            }
             // The usual counts of partitions need no division, unless there is a placeholder.
             let is_plain = |node: Handle| node <= Handle::MAX;
             let mask = partitions - 1;
