@@ -82,6 +82,12 @@ impl Numbers {
         self.own.end = next;
     }
 
+    /// Gives back the table that an unusually large subgraph took.
+    pub fn shrink(&mut self) {
+        self.words.clear();
+        self.words.shrink_to(16 * SPARSE_WORDS);
+    }
+
     /// The number that the next new node gets.
     pub fn next(&self) -> u32 {
         self.own.end

@@ -239,6 +239,7 @@ impl Hop<'_> {
                 shoot.found[1].store(numbers.next(), Relaxed);
             }
         }
+        numbers.shrink();
         Ok(())
     }
 
