@@ -27,6 +27,7 @@ const CHUNK_ROWS: usize = 212;
 /// What a batch asks of one table in one partition. Without a fanout, it asks for rows.
 struct Call {
     view: View,
+    table: TableId,
     fanout: Option<Fanout>,
     nodes: Vec<Handle>,
     seeds: Vec<u64>,
@@ -74,6 +75,7 @@ type Member = (TableId, Handle, u64, Time);
 fn batch(views: &[View], schema: &Schema, number: u64) -> Vec<Call> {
     let call = |table, fanout, view: &View, own: Vec<&Member>| Call {
         view: view.of(table).unwrap().unwrap(),
+        table,
         fanout,
         nodes: own.iter().map(|it| it.1).collect(),
         seeds: own.iter().map(|it| it.2).collect(),
@@ -146,8 +148,11 @@ fn main() {
     }
     let mut sums = BTreeMap::<_, (usize, Duration)>::new();
     for (call, spent) in calls.iter().zip(least) {
-        let sum = sums.entry(call.fanout.map_or("rows", |_| "lists")).or_default();
-        *sum = (sum.0 + call.nodes.len(), sum.1 + spent);
+        let kind = call.fanout.map_or("rows", |_| "lists");
+        for name in [kind.to_owned(), format!("{kind} of table {}", call.table.0)] {
+            let sum = sums.entry(name).or_default();
+            *sum = (sum.0 + call.nodes.len(), sum.1 + spent);
+        }
     }
     for (name, (count, spent)) in sums {
         let (each, spent) = (spent.as_secs_f64() * 1e9 / count as f64, spent / BATCHES as u32);

@@ -28,24 +28,73 @@ impl<const N: usize> Subset<N> {
     /// Keeps only the numbers for which `keep` returns true.
     #[inline(always)]
     pub fn retain(&mut self, mut keep: impl FnMut(usize) -> bool) {
-        let (members, mut kept) = (&mut self.members[..self.len], 0);
-        for at in 0..members.len() {
+        let (members, mut kept) = (&mut self.members, 0);
+        for at in 0..self.len.min(N) {
             let number = members[at];
-            members[kept] = number;
+            members[kept % N] = number;
             kept += usize::from(keep(number.into()));
         }
         self.len = kept;
     }
 
+    /// The indices of the items that pass a test.
+    #[inline(always)]
+    pub fn select<T>(items: &[T], test: impl Fn(&T) -> bool) -> Self {
+        Self::below(items.len(), |at| test(&items[at]))
+    }
+
+    /// The numbers below `end` that pass a test.
+    #[inline(always)]
+    pub fn below(end: usize, mut test: impl FnMut(usize) -> bool) -> Self {
+        assert!(end <= N);
+        let (mut members, mut len) = ([0; N], 0);
+        for at in 0..end {
+            members[len % N] = at as u16;
+            len += usize::from(test(at));
+        }
+        Self { members, len }
+    }
+
     /// The indices of the items that pass a test, and those of the others.
     #[inline(always)]
     pub fn partition<T>(items: &[T], test: impl Fn(&T) -> bool) -> [Self; 2] {
-        let ([mut passed, mut failed], mut count) = ([[0; N]; 2], 0);
-        for (at, item) in items.iter().enumerate() {
-            (passed[count], failed[at - count]) = (at as u16, at as u16);
-            count += usize::from(test(item));
+        assert!(items.len() <= N);
+        Self::divide(items.iter().enumerate().map(|(at, item)| (at as u16, test(item))))
+    }
+
+    /// Those of its numbers that pass a test, and the others.
+    #[inline(always)]
+    pub fn split(&self, test: impl Fn(usize) -> bool) -> [Self; 2] {
+        Self::divide(self.members().iter().map(|&number| (number, test(number.into()))))
+    }
+
+    /// Sorts the numbers below `end` into `K` classes.
+    #[inline(always)]
+    pub fn sort<const K: usize>(end: usize, mut class: impl FnMut(usize) -> usize) -> [Self; K] {
+        assert!(end <= N);
+        let (mut classes, mut all) = ([0; N], std::array::from_fn(|_| Self::default()));
+        (0..end).zip(&mut classes).for_each(|(at, own)| *own = class(at) as u8);
+        let mut lens = [0; K];
+        for (at, &own) in classes[..end].iter().enumerate() {
+            for (class, (subset, len)) in (0..).zip(all.iter_mut().zip(&mut lens)) {
+                let Self { members, .. } = subset;
+                members[*len % N] = at as u16;
+                *len += usize::from(own == class);
+            }
         }
-        [Self { members: passed, len: count }, Self { members: failed, len: items.len() - count }]
+        all.iter_mut().zip(lens).for_each(|(subset, len)| subset.len = len);
+        all
+    }
+
+    #[inline(always)]
+    fn divide(numbers: impl ExactSizeIterator<Item = (u16, bool)>) -> [Self; 2] {
+        let (mut both, mut count, all) = (<[Self; 2]>::default(), 0, numbers.len());
+        for (at, (number, passes)) in numbers.enumerate() {
+            (both[0].members[count % N], both[1].members[(at - count) % N]) = (number, number);
+            count += usize::from(passes);
+        }
+        (both[0].len, both[1].len) = (count, all - count);
+        both
     }
 
     /// Whether it has no number.

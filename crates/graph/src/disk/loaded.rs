@@ -13,8 +13,8 @@ use crate::lists::weights::{Column, Sum, sums_bytes};
 use crate::machine::{Mapping, prefetch};
 use crate::{Damage, StoreError};
 
-/// Zeros after the file's end, so that two words can be read from any byte of it.
-const PADDING: usize = 16;
+/// Zeros after the file's end, so that ten words can be read from any byte of it.
+pub(crate) const PADDING: usize = 80;
 
 /// This much is read at a time, so that it is still in the processor's cache when it is checked.
 const PIECE_BYTES: usize = 256 << 10;
@@ -109,7 +109,7 @@ impl Loaded {
         &self.memory[..self.memory.len() - PADDING]
     }
 
-    /// The file, and enough zeros after it to read two words from its end.
+    /// The file, and enough zeros after it to read ten words from its end.
     #[inline(always)]
     pub fn padded(&self) -> &[u8] {
         &self.memory

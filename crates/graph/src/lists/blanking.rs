@@ -24,7 +24,7 @@ impl<'a> Blanking<'a> {
             blanks.neighbor(own, old).is_some_and(|new| {
                 new != old
                     || position >= list.in_stripe
-                    || list.stripe.data(at..at + 1).iter().any(|&byte| byte != 0)
+                    || list.stripe.entries.values(at).iter().any(|&byte| byte != 0)
                     || list.stripe.late.within(at..at + 1).next().is_some()
             })
         };
@@ -54,7 +54,7 @@ impl<'a> Blanking<'a> {
             match address {
                 _ if data_bytes(schema) == 0 => {}
                 Some(address) => tails.values(address, schema, &mut edges),
-                None => edges.extend_values([list.stripe.data(at..at + 1)].into_iter(), schema),
+                None => edges.extend_values([list.stripe.entries.values(at)].into_iter(), schema),
             }
             let blank = self.blanks.neighbor(self.own, list.neighbor(position));
             neighbors.push(blank.unwrap_or(list.neighbor(position)));

@@ -4,122 +4,26 @@
 //! second one. So the files of neighbors and of times are interleaved as they are loaded. A time is
 //! kept as its distance from the stripe's earliest, in as few bytes as the latest needs. An entry with
 //! a time takes at least eight bytes, so that its neighbor can be read from its first eight and its
-//! time from its last eight.
+//! time from its last eight. Its id and attributes follow, if they are [few](are_inline).
 
-use std::hint::select_unpredictable;
-use std::io;
 use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
 
+use super::array::{Entry, EntryArray, Packing, WORD_BYTES, are_inline};
+use super::stripe::data_bytes;
+use super::weights::{self, Column, Sum};
 use crate::disk::loaded::Loaded;
-use crate::{Handle, Time};
-
-const WORD_BYTES: usize = size_of::<u64>();
-/// A step of a search reads this many entries.
-pub(crate) const WINDOW: u64 = 8;
-/// A [glance](super::search::Glance) reads this many.
-pub(crate) const GLANCE: u64 = 15;
+use crate::{Schema, StoreError, Time};
 
 pub(crate) struct Entries {
-    memory: Loaded,
-    packing: Packing,
+    memory: Arc<Loaded>,
+    /// What has their ids and attributes, and the sums of their weights. It may be the same memory.
+    values: Arc<Loaded>,
+    value_bytes: usize,
+    pub array: EntryArray,
     /// The latest of their times.
     pub latest: Option<Time>,
-}
-
-/// How the entries of one stripe are laid out.
-struct Packing {
-    /// The bytes that each takes.
-    stride: usize,
-    /// Which bits of an entry's first word are its neighbor.
-    mask: u64,
-    /// The offset of an entry's last eight bytes, and how many low bits of those are not part of its
-    /// time.
-    last_word: usize,
-    time_shift: u32,
-    earliest: Time,
-}
-
-/// The address of an entry. Making one does not touch the entry's memory, so it can be prefetched
-/// first.
-#[derive(Clone, Copy)]
-pub(crate) struct Entry<'a> {
-    bytes: &'a [u8; 2 * WORD_BYTES],
-    packing: &'a Packing,
-}
-
-impl<'a> Entry<'a> {
-    pub const NONE: Self = Self { bytes: &[0; _], packing: &Packing::untimed(1) };
-
-    #[inline(always)]
-    pub fn first_byte(&self) -> &'a u8 {
-        &self.bytes[0]
-    }
-
-    /// The last byte of an entry that has a time. It may be in the next cache line.
-    #[inline(always)]
-    pub fn last_byte(&self) -> &'a u8 {
-        &self.bytes[self.packing.last_word.min(WORD_BYTES) + WORD_BYTES - 1]
-    }
-
-    #[inline(always)]
-    pub fn neighbor(&self) -> Handle {
-        Handle(self.word(0) & self.packing.mask)
-    }
-
-    /// Its time, in a graph that has times.
-    #[inline(always)]
-    pub fn time(&self) -> Time {
-        let Packing { last_word, time_shift, earliest, .. } = *self.packing;
-        earliest.wrapping_add_unsigned(self.word(last_word.min(WORD_BYTES)) >> time_shift)
-    }
-
-    #[inline(always)]
-    fn word(&self, at: usize) -> u64 {
-        u64::from_le_bytes(*self.bytes[at..].first_chunk().expect("it has two words"))
-    }
-}
-
-/// The ascending times of some entries. Each is its distance from `earliest`, in the high bits of a word.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct PackedTimes<'a> {
-    /// They begin with the first time's word, and the others follow after each `stride`.
-    pub bytes: &'a [u8],
-    pub stride: usize,
-    /// How many low bits of a word are something else.
-    pub shift: u32,
-    pub earliest: Time,
-}
-
-impl PackedTimes<'_> {
-    #[inline(always)]
-    pub fn get(&self, index: u64) -> Time {
-        self.earliest.wrapping_add_unsigned(self.word(index) >> self.shift)
-    }
-
-    /// How many of the first `count`, which are at most a [`WINDOW`], are before a time that they could have. It does not
-    /// branch on a time, and reads no other entry.
-    #[inline(always)]
-    pub fn count_earlier(&self, count: u64, time: Time) -> u64 {
-        let (sought, mut earlier) = ((time.wrapping_sub(self.earliest) as u64) << self.shift, 0);
-        for step in [WINDOW / 2, WINDOW / 4, WINDOW / 8, 1] {
-            let further = count.min(earlier + step);
-            earlier = select_unpredictable(self.word(further - 1) < sought, further, earlier);
-        }
-        earlier
-    }
-
-    #[inline(always)]
-    fn word(&self, index: u64) -> u64 {
-        let at = index as usize * self.stride;
-        u64::from_le_bytes(self.bytes[at..at + WORD_BYTES].try_into().expect("it is a word"))
-    }
-}
-
-impl Packing {
-    const fn untimed(width: usize) -> Self {
-        let mask = u64::MAX >> (64 - 8 * width);
-        Self { stride: width, mask, last_word: 0, time_shift: 0, earliest: 0 }
-    }
 }
 
 /// The bytes that an entry takes among others with times from `earliest` to `latest`.
@@ -128,116 +32,139 @@ fn timed_stride(width: usize, earliest: Time, latest: Time) -> usize {
     WORD_BYTES.max(width + time_bytes)
 }
 
+/// Stores each neighbor with its time's distance from the `earliest`. Each store may reach into what follows, which is
+/// written after it.
+fn interleave(
+    padded: &mut [u8],
+    (neighbors, width): (Loaded, usize),
+    (times, earliest): (Loaded, Time),
+    stride: usize,
+) {
+    for (at, time) in times.numbers().iter().map(|it| Time::from_le_bytes(*it)).enumerate() {
+        let entry = &mut padded[at * stride..][..2 * WORD_BYTES];
+        entry[..WORD_BYTES].copy_from_slice(&neighbors.word_at(at * width).to_le_bytes());
+        entry[width..][..WORD_BYTES].copy_from_slice(&time.abs_diff(earliest).to_le_bytes());
+    }
+}
+
+/// Copies values of so many `bytes` to the start of each `stride`.
+fn spread(to: &mut [u8], stride: usize, values: &[u8], bytes: usize) {
+    let pairs = to.chunks_mut(stride).zip(values.chunks_exact(bytes.max(1)));
+    match bytes {
+        WORD_BYTES => pairs.for_each(|(to, it)| to[..WORD_BYTES].copy_from_slice(it)),
+        _ => pairs.for_each(|(to, it)| to[..bytes].copy_from_slice(it)),
+    }
+}
+
+#[inline(always)]
+fn weights_in<'a>(values: &'a [u8], packing: &Packing, offset: usize) -> Column<'a> {
+    let bytes = values.get(usize::from(packing.first_value) + offset..).unwrap_or_default();
+    Column::plain(bytes, packing.value_stride)
+}
+
 impl Entries {
-    /// Takes a column of neighbors of `width` bytes each, and one that is empty or has a time for each.
-    pub fn new(neighbors: Loaded, width: usize, times: &[[u8; 8]]) -> io::Result<Self> {
-        let (times, untimed) =
-            (times.iter().map(|time| Time::from_le_bytes(*time)), Packing::untimed(width));
-        if times.len() == 0 {
-            return Ok(Self { memory: neighbors, packing: untimed, latest: None });
-        }
-        let (earliest, latest) = (times.clone())
-            .fold((Time::MAX, Time::MIN), |(least, most), it| (least.min(it), most.max(it)));
-        let stride = timed_stride(width, earliest, latest);
-        let time_shift = 8 * (WORD_BYTES - (stride - width)) as u32;
-        let packing =
-            Packing { stride, last_word: stride - WORD_BYTES, time_shift, earliest, ..untimed };
-        // Each store may reach into the next entry, which is written after it.
-        let memory = Loaded::filled(times.len() * stride, |padded| {
-            for (at, time) in times.enumerate() {
-                let entry = &mut padded[at * stride..][..2 * WORD_BYTES];
-                entry[..WORD_BYTES].copy_from_slice(&neighbors.word_at(at * width).to_le_bytes());
-                entry[width..][..WORD_BYTES]
-                    .copy_from_slice(&time.abs_diff(earliest).to_le_bytes());
+    /// Takes a column of neighbors of `width` bytes each, and one that is empty or has a time for each. `load_values` gives
+    /// one with the id and attributes of each, and is called once the other two have been freed.
+    pub fn new(
+        (neighbors, width): (Loaded, usize),
+        times: Loaded,
+        load_values: impl FnOnce() -> Result<Loaded, StoreError>,
+        (schema, dir): (&Schema, &Path),
+    ) -> Result<Self, StoreError> {
+        let (count, value_bytes) = (neighbors.bytes().len() / width, data_bytes(schema));
+        let mut packing = Packing { value_stride: value_bytes, ..Packing::plain(width) };
+        let all = || times.numbers().iter().map(|time| Time::from_le_bytes(*time));
+        let span = all().map(|it| (it, it)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        let (memory, values) = match span {
+            None => (neighbors, Some(load_values()?)),
+            Some((earliest, latest)) => {
+                let (end, is_inline) = (timed_stride(width, earliest, latest), are_inline(schema));
+                packing.stride = end + if is_inline { value_bytes } else { 0 };
+                (packing.time_word, packing.origin) = ((end - WORD_BYTES) as u8, earliest);
+                packing.time_shift = 8 * (WORD_BYTES - (end - width)) as u32;
+                let (stride, mut values) = (packing.stride, Ok(None));
+                let memory = Loaded::filled(count * stride, |padded| {
+                    interleave(padded, (neighbors, width), (times, earliest), stride);
+                    values = load_values().map(Some);
+                    if is_inline && let Ok(Some(own)) = &values {
+                        spread(&mut padded[end..], stride, own.bytes(), value_bytes);
+                        (packing.first_value, packing.value_stride) = (end as u8, stride);
+                        values = Ok(None);
+                    }
+                });
+                (memory.map_err(StoreError::at(dir))?, values?)
             }
-        })?;
-        Ok(Self { memory, packing, latest: Some(latest) })
+        };
+        let share = |values: Loaded| {
+            let Some(offset) = weights::offset(schema) else { return Ok(Arc::new(values)) };
+            let summed = values.with_sums(count as u64, |it| weights_in(it, &packing, offset));
+            summed.map(Arc::new).map_err(StoreError::at(dir))
+        };
+        let (memory, values) = match values {
+            Some(values) => (Arc::new(memory), share(values)?),
+            None => share(memory).map(|both| (both.clone(), both))?,
+        };
+        let array = EntryArray::new(&memory, &values, packing, span.unwrap_or((0, Time::MIN)));
+        Ok(Self { memory, values, value_bytes, array, latest: span.map(|it| it.1) })
     }
 
-    /// The earliest and the latest of their times.
-    #[inline(always)]
-    pub fn times(&self) -> (Time, Time) {
-        (self.packing.earliest, self.latest.unwrap_or(Time::MIN))
+    /// The memory of their ids and attributes, unless it is their own.
+    fn other_memory(&self) -> Option<&Loaded> {
+        (!Arc::ptr_eq(&self.memory, &self.values)).then_some(&self.values)
     }
 
-    /// Their times, from a position on.
+    /// The id and attributes of the entry at a position.
     #[inline(always)]
-    pub fn times_from(&self, position: u64) -> PackedTimes<'_> {
-        let Packing { stride, last_word, time_shift, earliest, .. } = self.packing;
-        let bytes = &self.memory.padded()[position as usize * stride + last_word..];
-        PackedTimes { bytes, stride, shift: time_shift, earliest }
+    pub fn values(&self, position: u64) -> &[u8] {
+        &self.array.values(position)[..self.value_bytes]
     }
 
-    /// How many of the `count` entries from a position on are before any time. They must be no more than a [`GLANCE`].
-    /// It does not branch on a time or on their number.
-    #[inline(always)]
-    pub fn count_earlier(&self, (first, count): (u64, u64), time: Time) -> u64 {
-        let PackedTimes { bytes, stride, shift, earliest } = self.times_from(first);
-        let (sought, mut earlier) =
-            ((time.max(earliest).wrapping_sub(earliest) as u64) << shift, 0);
-        let last = bytes.len().checked_sub(WORD_BYTES).expect("it is padded");
-        for step in [8, 4, 2, 1] {
-            // The compiler would make a branch of `min`.
-            let (further, is_inside) = (earlier + step, earlier + step <= count);
-            let at = select_unpredictable(is_inside, (further - 1) as usize * stride, 0);
-            assert!(at <= last);
-            let word = u64::from_le_bytes(*bytes[at..].first_chunk().expect("it is a word"));
-            earlier = select_unpredictable(is_inside & (word < sought), further, earlier);
-        }
-        select_unpredictable(time > self.times().1, count, earlier)
+    /// Those of a run of entries, in as few pieces as possible.
+    pub fn all_values(&self, Range { start, end }: Range<u64>) -> impl Iterator<Item = &[u8]> {
+        let is_joined = self.value_bytes == 0 || self.other_memory().is_some();
+        let each = if is_joined { (end - start).max(1) as usize } else { 1 };
+        (start..end).step_by(each).map(move |at| &self.array.values(at)[..each * self.value_bytes])
     }
 
-    /// The bytes of some of them. This does not read them.
+    /// The weights that they have at this `offset` among their ids and attributes, and the sums of those.
     #[inline(always)]
-    pub fn bytes_of(&self, Range { start, end }: Range<u64>) -> &[u8] {
-        &self.memory.padded()[start as usize * self.stride()..end as usize * self.stride()]
+    pub fn weights(&self, offset: usize) -> (Column<'_>, &[Sum]) {
+        (weights_in(self.values.bytes(), &self.array.packing, offset), self.values.sums())
     }
 
     /// The bytes from one entry to the next.
     #[inline(always)]
     pub fn stride(&self) -> usize {
-        self.packing.stride
+        self.array.packing.stride
     }
 
-    /// The most that the stride can be, in a graph with times, once entries up to `clock` have been added.
+    /// The most that a neighbor and its time can take, in a graph with times, once entries up to `clock` have been added.
     pub fn stride_until(&self, clock: Time, width: usize) -> usize {
         match self.latest {
-            Some(latest) => timed_stride(width, self.packing.earliest, latest.max(clock)),
+            Some(latest) => timed_stride(width, self.array.packing.origin, latest.max(clock)),
             None => timed_stride(width, Time::MIN, Time::MAX),
         }
     }
 
     /// How many there are.
     pub fn count(&self) -> u64 {
-        self.bytes() / self.stride() as u64
+        (self.memory.bytes().len() / self.stride()) as u64
     }
 
     /// Whether they are unchanged in memory.
     pub fn is_intact(&self) -> bool {
-        self.memory.is_intact()
+        self.memory.is_intact() && self.other_memory().is_none_or(Loaded::is_intact)
     }
 
     /// The memory that they take.
     pub fn bytes(&self) -> u64 {
-        self.memory.bytes().len() as u64
+        self.memory.memory_bytes() + self.other_memory().map_or(0, Loaded::memory_bytes)
     }
 
     /// The entry at a position. The position just after the last entry may be given too.
     #[inline(always)]
     pub fn at(&self, position: u64) -> Entry<'_> {
-        self.finder()(position)
-    }
-
-    /// Returns a function that does what [`Entries::at`] does, with the set-up done once for a whole
-    /// loop.
-    #[inline(always)]
-    pub fn finder<'a>(&'a self) -> impl Fn(u64) -> Entry<'a> {
-        let (bytes, packing, stride) = (self.memory.padded(), &self.packing, self.packing.stride);
-        let last = bytes.len().checked_sub(2 * WORD_BYTES).expect("it is padded");
-        move |position| {
-            let bytes = bytes[last.min(position as usize * stride)..].first_chunk();
-            Entry { bytes: bytes.expect("it is padded"), packing }
-        }
+        self.array.entry(position as usize * self.stride())
     }
 
     /// The bytes of a run of entries, if they can be copied as they are into a file whose neighbors
@@ -253,8 +180,12 @@ impl Entries {
         let bytes = entries.iter().flat_map(|it| it.0.to_le_bytes().into_iter().take(width));
         let fill = |memory: &mut [u8]| memory.iter_mut().zip(bytes).for_each(|(to, it)| *to = it);
         let neighbors = Loaded::filled(entries.len() * width, fill).unwrap();
-        let times = Vec::from_iter(entries.iter().map(|it| it.1.to_le_bytes()));
-        Self::new(neighbors, width, &times).unwrap()
+        let times = entries.iter().flat_map(|it| it.1.to_le_bytes());
+        let fill = |memory: &mut [u8]| memory.iter_mut().zip(times).for_each(|(to, it)| *to = it);
+        let times = Loaded::filled(entries.len() * WORD_BYTES, fill).unwrap();
+        let none = || Ok(Loaded::filled(0, |_| ()).unwrap());
+        let schema = Schema::plain(crate::GraphId(1), 1, 0, crate::Dtype::Float32);
+        Self::new((neighbors, width), times, none, (&schema, "".as_ref())).unwrap()
     }
 }
 

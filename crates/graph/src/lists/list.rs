@@ -284,7 +284,7 @@ impl<'a> List<'a> {
     #[inline(always)]
     pub fn search(&self, from: u64, time: Time) -> Search<'a> {
         Search::near_start(
-            &self.stripe.entries,
+            &self.stripe.entries.array,
             self.start + from.min(self.in_stripe)..self.start + self.in_stripe,
             time,
         )
@@ -293,7 +293,7 @@ impl<'a> List<'a> {
     /// As [`List::search`], for a time that may be anywhere in the list. It reads no entry yet.
     #[inline(always)]
     pub fn search_all(&self, time: Time) -> Search<'a> {
-        Search::new(&self.stripe.entries, self.positions(), time)
+        Search::new(&self.stripe.entries.array, self.positions(), time)
     }
 
     /// The result of a search that has taken all its steps. If every entry in the stripe was too early,

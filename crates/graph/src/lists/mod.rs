@@ -25,9 +25,11 @@
 //! | `tails` | the entries written since a stripe was made |
 //! | `weights` | the weights of entries, and their running sums |
 //! | `price` | what the lists take |
-//! | `search` | finding a time in many lists at once |
+//! | `trimming`, `search` | finding times in many lists at once |
+//! | `array` | the entries of a stripe or a segment, as reads find them in memory |
 
 pub(crate) mod appender;
+pub(crate) mod array;
 mod blanking;
 pub(crate) mod count;
 pub(crate) mod cuts;
@@ -41,9 +43,10 @@ pub(crate) mod price;
 pub(crate) mod sealed;
 pub(crate) mod sealing;
 pub(crate) mod search;
-mod starts;
+pub(crate) mod starts;
 pub(crate) mod stripe;
 pub(crate) mod tails;
+pub(crate) mod trimming;
 pub(crate) mod weights;
 pub(crate) mod writer;
 

@@ -265,7 +265,7 @@ impl<'a> Sealing<'a> {
         for at in list.start + start..list.start + end.min(list.in_stripe) {
             let (entry, own) =
                 (stripe.entries.at(at), stripe.late.mark(at).and_then(|it| it.time()));
-            let (known_at, data) = (entry.time(), stripe.data(at..at + 1));
+            let (known_at, data) = (entry.time(), stripe.entries.values(at));
             let delay = own.map_or(0, |&own| known_at.abs_diff(Time::from_le_bytes(own)));
             each(Edge { neighbor: entry.neighbor(), known_at, delay, tied_until: Epoch(0), data })?;
         }

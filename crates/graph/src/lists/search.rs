@@ -10,9 +10,9 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use super::entries::{Entries, GLANCE, WINDOW};
+use super::array::{EntryArray, WINDOW};
 use crate::Time;
-use crate::machine::{LINE_BYTES, Prefetcher};
+use crate::machine::{Prefetcher, Subset, prefetch_all};
 
 /// A search interpolates for this many steps. After that, every second step halves the range.
 const GUESSES: u32 = 4;
@@ -20,6 +20,9 @@ const GUESSES: u32 = 4;
 /// A step reads only one entry if its guess is likely to be off by more than the root of this. That tells nearly as
 /// much, for fewer cache lines.
 const FAR_VARIANCE: f32 = 64.0;
+
+/// The most searches that take their steps in turn.
+const TOGETHER: usize = 512;
 
 /// What a search knows, wherever the times are. No step branches on what it reads.
 #[derive(Clone, Copy)]
@@ -148,97 +151,29 @@ impl Bracket {
     }
 }
 
-/// The first step of a search in a stripe, without the state that further ones need. For most lists it is the only one.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Glance {
-    /// The entries that it reads, counted from the start of their list.
-    first: u64,
-    count: u64,
-}
-
-impl Glance {
-    /// In a list that is longer than this, the guess is likely to miss, so only one entry is read.
-    const LONGEST: u64 = 256;
-
-    /// Prefetches the entries at some positions, which are no more than a glance reads.
-    #[inline(always)]
-    pub fn prefetch<'a>(
-        entries: &'a Entries,
-        positions: Range<u64>,
-        fetch: &mut Prefetcher<'_, 'a>,
-    ) {
-        let bytes = entries.bytes_of(positions);
-        fetch.add_ends(bytes);
-        fetch.add(bytes.get(LINE_BYTES));
-    }
-
-    /// Chooses the entries around which a time probably is, and prefetches them.
-    #[inline(always)]
-    pub fn new<'a>(
-        entries: &'a Entries,
-        Range { start, end }: Range<u64>,
-        time: Time,
-        fetch: &mut Prefetcher<'_, 'a>,
-    ) -> Self {
-        let ((earliest, latest), length) = (entries.times(), end - start);
-        let count = select_unpredictable(length > Self::LONGEST, 1, length.min(GLANCE));
-        let share = gap(earliest, time.max(earliest)) / (gap(earliest, latest) + 1.0);
-        let guess = (length as i64 as f32 * share) as i64;
-        let first = guess.min(length as i64).wrapping_sub(count as i64 / 2);
-        let first = first.min((length - count) as i64).max(0) as u64;
-        Self::prefetch(entries, start + first..start + first + count, fetch);
-        Self { first, count }
-    }
-
-    /// Reads them. It gives how many of the list's entries are before the time, and whether that is certain.
-    #[inline(always)]
-    pub fn read(self, entries: &Entries, positions: Range<u64>, time: Time) -> (u64, bool) {
-        let (Self { first, count }, length) = (self, positions.end - positions.start);
-        let earlier = entries.count_earlier((positions.start + first, count), time);
-        let is_certain =
-            ((earlier > 0) | (first == 0)) & ((earlier < count) | (first + count == length));
-        (first + earlier, is_certain)
-    }
-
-    /// The rest of the search, if what it has `found` is not certain.
-    #[inline(always)]
-    pub fn go_on(
-        self,
-        entries: &Entries,
-        positions: Range<u64>,
-        time: Time,
-        found: u64,
-    ) -> Search<'_> {
-        let first = positions.start + self.first;
-        let (mut search, times) =
-            (Search::new(entries, positions, time), entries.times_from(first));
-        if search.bracket.is_open() {
-            search.bracket.narrow(first, self.count, found - self.first, |at| times.get(at));
-        }
-        search
-    }
-}
-
-/// A search among the entries of a stripe.
+/// A search among entries that are in memory.
 #[derive(Clone, Copy)]
 pub(crate) struct Search<'a> {
-    entries: &'a Entries,
+    array: &'a EntryArray,
     pub bracket: Bracket,
+    /// Where in the array its next step reads.
+    offset: usize,
 }
 
 impl<'a> Search<'a> {
     /// Begins a search for a time that may be anywhere. It reads no entry.
     #[inline(always)]
-    pub fn new(entries: &'a Entries, positions: Range<u64>, time: Time) -> Self {
-        Self { entries, bracket: Bracket::new(entries.times(), positions, time) }
+    pub fn new(array: &'a EntryArray, positions: Range<u64>, time: Time) -> Self {
+        Self { array, bracket: Bracket::new(array.times, positions, time), offset: 0 }
     }
 
     /// Begins a search for a time that is probably near the start, and takes its first step there.
     #[inline(always)]
-    pub fn near_start(entries: &'a Entries, positions: Range<u64>, time: Time) -> Self {
-        let mut search = Self::new(entries, positions, time);
+    pub fn near_start(array: &'a EntryArray, positions: Range<u64>, time: Time) -> Self {
+        let mut search = Self::new(array, positions, time);
         if search.bracket.is_open() {
             search.bracket.aim_at(0.0);
+            search.locate();
             search.read();
         }
         search
@@ -254,16 +189,26 @@ impl<'a> Search<'a> {
     #[inline(always)]
     pub fn aim(&mut self, fetch: &mut Prefetcher<'_, 'a>) {
         self.bracket.aim();
+        self.locate();
+        let bytes = self.array.bytes_of(self.offset, self.bracket.count.into());
+        fetch.add_ends(bytes);
+        fetch.add(bytes.get(bytes.len() / 2));
+    }
+
+    /// Finds the entries that the bracket has chosen, as far as they lie in one page.
+    #[inline(always)]
+    fn locate(&mut self) {
         let (first, count) = self.bracket.window();
-        fetch.add_ends(self.entries.bytes_of(first..first + count));
+        let (offset, in_page) = self.array.place(first);
+        (self.offset, self.bracket.count) = (offset, count.min(in_page) as u8);
     }
 
     /// The second half, which says whether another step is left.
     #[inline(always)]
     pub fn read(&mut self) -> bool {
-        let Self { entries, bracket } = self;
+        let Self { array, bracket, offset } = self;
         let (first, count) = bracket.window();
-        let (times, time) = (entries.times_from(first), bracket.time);
+        let (times, time) = (array.times_from(*offset), bracket.time);
         bracket.narrow(first, count, times.count_earlier(count, time), |at| times.get(at))
     }
 
@@ -272,7 +217,23 @@ impl<'a> Search<'a> {
     pub fn step(&mut self) -> bool {
         self.bracket.is_open() && {
             self.bracket.aim();
+            self.locate();
             self.read()
+        }
+    }
+}
+
+/// Takes the steps of some searches in turn, until none has any left.
+#[inline(never)]
+pub(crate) fn take_steps(searches: &mut [Search]) {
+    for searches in searches.chunks_mut(TOGETHER) {
+        let mut open = Subset::<TOGETHER>::select(searches, |it| it.bracket.is_open());
+        while !open.is_empty() {
+            prefetch_all(open.iter(), |at, fetch| searches[at].aim(fetch));
+            open.retain(
+                #[inline(always)]
+                |at| searches[at].read(),
+            );
         }
     }
 }
@@ -282,21 +243,15 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::machine::prefetch_all;
+    use crate::lists::entries::Entries;
 
     /// The answer, and how many steps it took.
     fn search(times: &[Time], time: Time) -> (u64, u32) {
         let entries = Entries::of(&Vec::from_iter(times.iter().map(|&time| (0, time))), 4);
-        let mut search = Search::new(&entries, 0..times.len() as u64, time);
-        let mut other = Search::near_start(&entries, 0..times.len() as u64, time);
+        let mut search = Search::new(&entries.array, 0..times.len() as u64, time);
+        let mut other = Search::near_start(&entries.array, 0..times.len() as u64, time);
         while search.step() | other.step() {}
         assert_eq!(search.found(), other.found());
-        let (all, mut glance) = (0..times.len() as u64, Glance::default());
-        prefetch_all([()], |(), fetch| glance = Glance::new(&entries, all.clone(), time, fetch));
-        let (found, is_certain) = glance.read(&entries, all.clone(), time);
-        let mut rest = (!is_certain).then(|| glance.go_on(&entries, all, time, found));
-        while rest.as_mut().is_some_and(Search::step) {}
-        assert_eq!(rest.map_or(found, |it| it.found()), search.found());
         (search.found(), search.bracket.steps)
     }
 

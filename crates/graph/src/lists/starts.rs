@@ -48,6 +48,13 @@ pub(crate) struct Bounds<'a> {
 }
 
 impl<'a> Bounds<'a> {
+    /// For a list that has no entries.
+    #[inline(always)]
+    pub fn none() -> Self {
+        static NO_LINK: AtomicU64 = AtomicU64::new(0);
+        Self::empty(&NO_LINK)
+    }
+
     /// For a list that has no entry in the stripe.
     #[inline(always)]
     pub fn empty(link: &'a AtomicU64) -> Self {

@@ -7,12 +7,13 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
+use super::array::are_inline;
 use super::cuts::Ticks;
 use super::entries::Entries;
 use super::late::Late;
 use super::past::Past;
 use super::starts::{Bounds, MOST_START, Starts};
-use super::weights::{self, Column, Sum};
+use super::weights;
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
 use crate::machine::prefetch;
@@ -58,12 +59,9 @@ pub(crate) struct Stripe {
     pub starts: Starts,
     pub entries: Entries,
     pub late: Late,
-    /// Each entry's id and then its attributes, as far as the graph has them.
-    data: Loaded,
     /// In a graph that merges repeated edges, a copy of each list that is sorted by handle.
     members: Loaded,
     mask: u64,
-    data_bytes: usize,
     /// The size of its files.
     pub bytes: u64,
 }
@@ -84,9 +82,12 @@ pub(crate) fn entry_bytes(schema: &Schema, width: u8) -> u64 {
 /// place in the window, and where its earlier degrees are.
 pub(crate) const LOADING_NODE_BYTES: u64 = 4 * 8;
 
-/// The same for an entry. If it has a time, it is copied from its columns into `stride` further bytes.
+/// The same for an entry. If it has a time, it is copied from its columns into `stride` further bytes. An id and attributes
+/// that are inline are there twice for a moment, after the other columns have been freed.
 pub(crate) fn loading_bytes(schema: &Schema, width: u8, stride: usize) -> u64 {
+    let inline = if are_inline(schema) { data_bytes(schema) } else { 0 };
     entry_bytes(schema, width)
+        + inline.saturating_sub(usize::from(width) + size_of::<Time>()) as u64
         + weights::entry_bytes(schema)
         + if schema.timed.is_some() { stride as u64 } else { 0 }
 }
@@ -114,9 +115,9 @@ impl Stripe {
             Some(_) => load(Kind::Starts)?,
         };
         let neighbors = load(Kind::Neighbors)?;
-        let (times, data, members) =
-            (load(Kind::EdgeTimes)?, load(Kind::EdgeData)?, load(Kind::Members)?);
+        let (times, members) = (load(Kind::EdgeTimes)?, load(Kind::Members)?);
         let (width, data_bytes) = (usize::from(layout.width), data_bytes(schema));
+        let all_data = layout.files.find(Kind::EdgeData, files).map_or(0, |it| it.bytes);
 
         // Every list must lie inside every column, so that no read can fail.
         let bounds = starts.numbers().iter().map(|start| u64::from_le_bytes(*start));
@@ -130,7 +131,7 @@ impl Stripe {
             && count <= MOST_START
             && holds(&neighbors, true, width)
             && holds(&times, schema.timed.is_some(), size_of::<Time>())
-            && holds(&data, true, data_bytes)
+            && count.checked_mul(data_bytes as u64) == Some(all_data)
             && holds(&members, schema.repeats() == Repeats::Merge, width)
             && late.is_sound()
             && past.is_sound(layout.nodes);
@@ -139,19 +140,11 @@ impl Stripe {
             return Err(Damage::new(&path, "the columns of its stripe do not agree").into());
         }
 
-        let bytes = total_bytes([&starts, &neighbors, &times, &data, &members])
+        let bytes = total_bytes([&starts, &neighbors, &times, &members])
+            + all_data
             + past.bytes()
             + late.bytes();
-        let data = match weights::offset(schema) {
-            Some(offset) => data
-                .with_sums(count, |it| {
-                    Column::plain(it.get(offset..).unwrap_or_default(), data_bytes)
-                })
-                .map_err(StoreError::at(dir))?,
-            None => data,
-        };
-        let entries =
-            Entries::new(neighbors, width, times.numbers()).map_err(StoreError::at(dir))?;
+        let entries = Entries::new((neighbors, width), times, || load(Kind::EdgeData), (schema, dir))?;
         let (window, latest) =
             (schema.timed.and_then(|it| it.window), entries.latest.unwrap_or(layout.horizon));
         let ticks = window.map(|window| Ticks::new(window, latest));
@@ -166,9 +159,7 @@ impl Stripe {
             past,
             entries,
             late,
-            data,
             members,
-            data_bytes,
             bytes,
         })
     }
@@ -191,15 +182,13 @@ impl Stripe {
         self.starts.is_intact()
             && self.entries.is_intact()
             && self.late.is_intact()
-            && self.data.is_intact()
             && self.members.is_intact()
             && self.past.is_intact()
     }
 
     /// The memory that it takes.
     pub fn memory_bytes(&self) -> u64 {
-        self.data.memory_bytes()
-            + self.members.memory_bytes()
+        self.members.memory_bytes()
             + self.entries.bytes()
             + self.late.bytes()
             + self.past.bytes()
@@ -224,24 +213,6 @@ impl Stripe {
     #[inline(always)]
     pub fn neighbor(&self, position: u64) -> Handle {
         self.entries.at(position).neighbor()
-    }
-
-    /// The ids and attributes of the entries from a position on. This does not read them.
-    #[inline(always)]
-    pub fn values_from(&self, position: u64) -> &[u8] {
-        &self.data.padded()[position as usize * self.data_bytes..]
-    }
-
-    /// The weights that its entries have at this `offset` among their ids and attributes, and the sums of those.
-    #[inline(always)]
-    pub fn weights(&self, offset: usize) -> (Column<'_>, &[Sum]) {
-        let bytes = self.data.bytes().get(offset..).unwrap_or_default();
-        (Column::plain(bytes, self.data_bytes), self.data.sums())
-    }
-
-    pub(super) fn data(&self, positions: Range<u64>) -> &[u8] {
-        let [start, end] = [positions.start, positions.end].map(|it| it as usize * self.data_bytes);
-        &self.data.bytes()[start..end]
     }
 
     #[inline(always)]

@@ -144,18 +144,18 @@ impl ListsWriter {
         let mut late = from.late.within(positions.clone());
         late.try_for_each(|(at, time)| open.late.push(open.entries + at, time))?;
         open.entries += positions.end - positions.start;
-        let mut entries = positions.clone().map(from.entries.finder());
+        let mut entries = positions.clone().map(|it| from.entries.at(it));
         match from.entries.as_in_file(positions.clone(), width.into()) {
             Some(bytes) => open.neighbors.write(bytes)?,
             None => {
-                let neighbors = positions.clone().map(from.entries.finder());
+                let neighbors = positions.clone().map(|it| from.entries.at(it));
                 write_handles(&mut open.neighbors, width, neighbors.map(|it| it.neighbor()))?;
             }
         }
         if self.plan.schema.timed.is_some() {
             entries.try_for_each(|entry| open.times.write(&entry.time().to_le_bytes()))?;
         }
-        open.data.write(from.data(positions))
+        from.entries.all_values(positions).try_for_each(|values| open.data.write(values))
     }
 
     /// Adds entries of a tail to the list.

@@ -17,7 +17,7 @@ pub(crate) use frames::{Frame, Frames, Vacant};
 pub(crate) use mapping::{Mapping, SharedWords};
 pub use shoal_memory::Memory;
 pub(crate) use shoal_memory::{
-    HUGE_PAGE_BYTES, LaterRow, Prefetcher, Subset, prefetch, prefetch_all,
+    HUGE_PAGE_BYTES, LaterRow, Prefetcher, Subset, fetch_each, prefetch, prefetch_all,
 };
 pub(crate) use words::Words;
 pub(crate) use zeros::Zeros;

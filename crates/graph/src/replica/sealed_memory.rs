@@ -240,7 +240,7 @@ impl Replica {
             (Tier::Busy, whole),
         ];
         plan.memory = ListMemory {
-            used_bytes: bytes(&claims, |it| it.segment.memory.is_some()),
+            used_bytes: bytes(&claims, |it| it.segment.memory().is_some()),
             all_bytes,
             newest_bytes,
             focus_bytes,
@@ -248,7 +248,7 @@ impl Replica {
             demand: plan.memory.demand,
         };
         let mut in_excerpts = distinct(shelves(&state).flat_map(Shelf::in_excerpts));
-        for whole in claims.iter().flat_map(|it| &it.segment.memory) {
+        for whole in claims.iter().flat_map(|it| it.segment.memory()) {
             in_excerpts.remove(&Arc::as_ptr(whole));
         }
         plan.excerpt_bytes = in_excerpts.values().map(|it| it.memory_bytes()).sum();
@@ -259,7 +259,7 @@ impl Replica {
         let cold = claims
             .iter()
             .rev()
-            .filter(|it| it.segment.memory.is_none())
+            .filter(|it| it.segment.memory().is_none())
             .map(|it| &it.segment.stored);
         plan.cold =
             cold.filter(|it| plan.loading.iter().all(|other| other.id != it.id)).cloned().collect();
@@ -272,7 +272,7 @@ impl Replica {
     /// Frees what is over the limit, or less read than something that it keeps out. There have been so many new `reads`.
     pub(super) fn evict_segments(&self, reads: u64) {
         let (chosen, bytes) = self.plan_segments();
-        let is_evicted = |it: &Segment| it.memory.is_some() && !chosen.contains(&it.stored.id);
+        let is_evicted = |it: &Segment| it.memory().is_some() && !chosen.contains(&it.stored.id);
         self.set_memory(|it| is_evicted(it).then_some(None));
         let mut plan = self.sealed.plan.lock();
         plan.evicted.retain(|it| it.0.strong_count() > 0);
@@ -330,9 +330,9 @@ impl Replica {
         let old = self.state.load().lists[relation].shelves.get(new.layout.number).cloned();
         let before = old.as_ref().and_then(|it| it.segments.last());
         before.inspect(|it| residency::inherit(it, segment));
-        let is_wanted = !self.has_lists_on_disk() || before.is_some_and(|it| it.memory.is_some());
+        let is_wanted = !self.has_lists_on_disk() || before.is_some_and(|it| it.memory().is_some());
         let loading = self.begin_loading(|_| is_wanted.then(|| segment.stored.clone()));
-        segment.memory = loading.as_ref().map(|it| it.1.load()).transpose()?;
+        segment.set_memory(loading.as_ref().map(|it| it.1.load()).transpose()?);
         Ok(loading)
     }
 
@@ -382,7 +382,7 @@ impl Replica {
                 shelf
                     .segments
                     .iter_mut()
-                    .for_each(|it| it.memory = change(it).unwrap_or(it.memory.clone()));
+                    .for_each(|it| change(it).into_iter().for_each(|new| it.set_memory(new)));
                 shelf
             })
         });

@@ -15,12 +15,12 @@ use std::ops::Range;
 
 use super::file::{RowFile, Shape, read_cells};
 use super::files::file_at;
-use super::index::Head;
+use super::index::Heads;
 use super::lease::Lease;
 use super::past::PastRow;
 use super::plan::Plan;
 use super::sealed::Near;
-use super::search::BLOCK;
+use super::search::{BLOCK, Division};
 use super::version::{Location, Stamp, Version};
 use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
 use crate::machine::{LINE_BYTES, LaterRow, Subset, prefetch, prefetch_all};
@@ -37,6 +37,7 @@ const MAX_BYTES: usize = 4 << 20;
 /// The most bytes of rows that are read from disk at a time, unless one row is larger.
 const FETCH_BYTES: usize = 256 << 10;
 
+fn ahead() -> usize { [8, 16, 32, 0][crate::VARIANT.load(std::sync::atomic::Ordering::Relaxed) as usize % 10] }
 /// The most memory that it takes to gather this many rows, if they all come from disk.
 pub(crate) fn gathering_bytes(rows: usize, row_bytes: usize) -> usize {
     /// What is kept about each row that has been found.
@@ -162,6 +163,7 @@ impl<'a> Gathered<'a> {
     ) -> Result<(), Damage> {
         let (end, cell_bytes) =
             (self.next + count, self.lease.map_or(0, |it| it.store.shape.cell_bytes));
+        let ahead = ahead();
         while self.next < end {
             if self.first_unread() == Some(self.next) {
                 self.fetch(self.lease.expect("only a lease finds rows on disk"))?;
@@ -177,7 +179,7 @@ impl<'a> Gathered<'a> {
                     self.next_fetched += cell_bytes;
                     &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
                 });
-                let later = self.found.get(at + AHEAD).and_then(|it| it.1);
+                let later = self.found.get(at + ahead).and_then(|it| it.1);
                 each(id, row, LaterRow::new(row, later.unwrap_or(row)));
             }
         }
@@ -187,13 +189,11 @@ impl<'a> Gathered<'a> {
     /// Prefetches the beginnings of the next few rows.
     #[inline(never)]
     fn prefetch_burst(&mut self) {
-        let first = if self.next == 0 { 0 } else { self.next + AHEAD };
-        self.prefetched = self.next + BURST;
-        for row in self.found.iter().take(self.prefetched + AHEAD).skip(first).filter_map(|it| it.1)
-        {
-            let row = &row[..row.len().min(BURST_ROW_BYTES)];
-            row.iter().step_by(LINE_BYTES).chain(row.last()).for_each(|byte| prefetch(byte));
-        }
+        let (variant, ahead) = (crate::VARIANT.load(std::sync::atomic::Ordering::Relaxed) % 10, ahead());
+        let first = if self.next == 0 { 0 } else { self.next + ahead };
+        self.prefetched = if variant < 3 { usize::MAX } else { self.next + BURST };
+        let rows = &self.found[first.min(self.found.len())..self.found.len().min(if variant < 3 { ahead } else { self.prefetched + ahead })];
+        prefetch_all(rows, |it, fetch| fetch.add_lines::<5>(it.1.unwrap_or_default()));
     }
 
     /// The index of the first row that is known to be on disk and has not been read.
@@ -205,15 +205,12 @@ impl<'a> Gathered<'a> {
     /// Finds the newest rows of one more block, and notes those that are only on disk.
     #[inline(never)]
     fn find_newest(&mut self, lease: &'a Lease, slots: &[u32]) -> Result<(), ReadError> {
-        let (store, first, mut others) = (&*lease.store, self.found.len(), Subset::default());
+        let (store, first) = (&*lease.store, self.found.len());
         store.heat.count_reads(slots.iter().map(|&slot| store.index.place(slot)));
-        let heads = lease.heads(slots);
-        self.found.extend(heads[..slots.len()].iter().enumerate().map(|(at, head)| {
-            let (id, frame) = head.newest_at(lease.epoch);
-            others.add_if(frame.is_none(), at);
-            (id, lease.row_if(frame))
-        }));
-        self.search(lease, (first, slots), None, &others)
+        let Heads::<BLOCK> { heads, frames } = &store.index.heads(slots, lease.epoch, false);
+        let frames = &frames[..slots.len()];
+        self.found.extend(heads.iter().zip(frames).map(|(it, &frame)| (it.id(), lease.row_if(frame))));
+        self.search(lease, (first, slots), None, &Subset::select(frames, Option::is_none))
     }
 
     /// The same as of a time for each.
@@ -227,40 +224,43 @@ impl<'a> Gathered<'a> {
         let (Self { found, misses, .. }, store, sealed) =
             (&mut *self, &*lease.store, lease.sealed());
         let (first, is_counted) = (found.len(), store.past.is_short());
-        let mut rows = lease.divide(slots, times)?;
-        let count = rows.sealed.members().len();
-        if count > 0 {
-            store.past.count_reads(sealed, count, times[0]);
+        let Division { steps, keys } = &lease.divide(slots, times)?;
+        let (steps, count) = (&steps[..slots.len()], sealed.len() as u32);
+        let in_steps = Subset::<BLOCK>::select(steps, |&step| step < count);
+        if !in_steps.is_empty() {
+            store.past.count_reads(sealed, in_steps.members().len(), times[0]);
         }
-        store.heat.count_reads(rows.unsealed.iter().map(|at| store.index.place(slots[at])));
-        found.resize(first + slots.len(), (NodeId(0), None));
-        let (found, steps, keys) = (&mut found[first..], &rows.steps, &rows.keys);
-        let heads = lease.heads(slots);
-        rows.unsealed.retain(
-            #[inline(always)]
-            |at| {
-                let (id, frame) = heads[at].only_at(lease.epoch);
-                found[at] = (id, lease.row_if(frame));
-                found[at].1.is_none()
-            },
-        );
+        let unsealed = slots.iter().zip(steps).filter(|it| *it.1 >= count);
+        store.heat.count_reads(unsealed.map(|it| store.index.place(*it.0)));
+        let Heads::<BLOCK> { heads, frames } = &mut store.index.heads(slots, lease.epoch, true);
 
-        let table = |at: usize| &sealed.tables[steps[at] as usize];
-        let mut homes = [Near::none(); BLOCK];
-        let sought = homes.iter_mut().zip(rows.sealed.iter());
-        sought.for_each(|(home, at)| *home = table(at).near(keys[at]));
-        prefetch_all(&homes[..count], |home, fetch| home.prefetch(fetch));
-        for (home, at) in homes.iter().zip(rows.sealed.iter()) {
+        let (tables, mut homes) = (&sealed.tables[..], [Near::none(); BLOCK]);
+        prefetch_all(homes.iter_mut().zip(in_steps.iter()), |(home, at), fetch| {
+            *home = tables[steps[at] as usize].near(keys[at]);
+            home.prefetch(fetch);
+        });
+        for (home, at) in homes.iter().zip(in_steps.iter()) {
+            frames[at] = home.get(keys[at], is_counted);
+        }
+        // An id is read only after its row has been found, since it is set when a row comes into memory.
+        let row = lease.either_row();
+        let all = heads.iter().zip(&*frames).zip(steps);
+        found.extend(all.map(|((head, &frame), &step)| (head.id(), row(step < count, frame))));
+
+        let found = &mut found[first..];
+        let others = Subset::<BLOCK>::select(found, |(id, row)| (id.0 == 0) | row.is_none());
+        let [in_steps, unsealed] = others.split(|at| steps[at] < count);
+        for at in in_steps.iter() {
             let (slot, step) = (slots[at], steps[at]);
-            let near = home.get(keys[at]).filter(|_| !is_counted);
-            if let Some(frame) = near.or_else(|| table(at).get(keys[at], is_counted)) {
-                found[at] = (store.index.id_beside(heads[at], slot), Some(lease.past_row(frame)));
-            } else {
+            let frame = tables[step as usize].get(keys[at], is_counted);
+            found[at] = (store.index.id(slot), frame.map(|it| lease.past_row(it)));
+            if frame.is_none() {
                 let location = sealed.steps[step as usize].location_of(keys[at]);
                 misses.push(Miss { at: first + at, slot, home: Home::Step(step), location });
             }
         }
-        self.search(lease, (first, slots), Some(times), &rows.unsealed)
+        unsealed.iter().for_each(|at| found[at].1 = None);
+        self.search(lease, (first, slots), Some(times), &unsealed)
     }
 
     /// Looks in their histories for `some` rows of the block that begins at `first`.
@@ -357,15 +357,5 @@ impl Lease {
     /// Whether a slot has a version at this epoch.
     pub fn has_row(&self, slot: u32) -> bool {
         self.store.index.history(slot).count_at(self.epoch) > 0
-    }
-
-    /// The heads of up to [`BLOCK`] slots, in the cache.
-    #[inline(always)]
-    fn heads(&self, slots: &[u32]) -> [Head<'_>; BLOCK] {
-        let (index, mut heads) = (&self.store.index, [Head::none(); BLOCK]);
-        index.prefetch_homes(slots);
-        heads.iter_mut().zip(slots).for_each(|(head, &slot)| *head = index.head(slot));
-        prefetch_all(&heads[..slots.len()], |head, fetch| head.prefetch(fetch));
-        heads
     }
 }

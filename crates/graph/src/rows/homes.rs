@@ -66,6 +66,12 @@ impl Homes {
         self.firsts.get(u64::from(slot) / BLOCK) & !(BLOCK - 1) | (u64::from(slot) % BLOCK)
     }
 
+    /// Whether all these slots are [`BLOCK_SLOTS`] before their places.
+    #[inline(always)]
+    pub fn are_direct(&self, slots: &[u32]) -> bool {
+        u64::from(slots.iter().copied().fold(0, u32::max)) < self.direct.load(Acquire)
+    }
+
     /// Prefetches what [`Homes::find`] reads.
     #[inline(always)]
     pub fn prefetch(&self, slots: &[u32]) {

@@ -59,34 +59,15 @@ impl<'a> Head<'a> {
     }
 
     #[inline(always)]
-    pub fn prefetch(self, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(Some(self.0));
-    }
-
-    /// The node's id, and its newest row if that is in memory and was written by `epoch`.
-    #[inline(always)]
-    pub fn newest_at(self, epoch: Epoch) -> (NodeId, Option<Frame>) {
-        self.at(epoch, 0)
-    }
-
-    /// The same, if the index has no other version of the node.
-    #[inline(always)]
-    pub fn only_at(self, epoch: Epoch) -> (NodeId, Option<Frame>) {
-        self.at(epoch, IS_ONLY)
-    }
-
-    #[inline(always)]
-    fn at(self, epoch: Epoch, flags: u64) -> (NodeId, Option<Frame>) {
-        let head = self.0[1].load(Acquire);
-        let is_wanted =
-            (head >> EPOCH_SHIFT <= epoch.0.min(HEAD_EPOCHS - 1)) & (head & flags == flags);
-        (self.id(), frame_of(select_unpredictable(is_wanted, head, 0)))
-    }
-
-    #[inline(always)]
-    fn id(self) -> NodeId {
+    pub fn id(self) -> NodeId {
         NodeId(self.0[0].load(Acquire) as i64)
     }
+}
+
+/// The heads of a block of slots, and the frames that they had when they were read.
+pub(super) struct Heads<'a, const N: usize> {
+    pub heads: [Head<'a>; N],
+    pub frames: [Option<Frame>; N],
 }
 
 /// One node's versions, oldest first.
@@ -293,12 +274,6 @@ impl Index {
         self.roots.set(place, 0);
     }
 
-    /// Prefetches where some slots are.
-    #[inline(always)]
-    pub fn prefetch_homes(&self, slots: &[u32]) {
-        self.homes.prefetch(slots);
-    }
-
     /// Frees homes that blocks have left, once no reader can be in them.
     pub fn free_homes(&self, homes: &[Range<u64>]) {
         homes.iter().cloned().flatten().for_each(|place| self.clear(place));
@@ -368,9 +343,40 @@ impl Index {
         });
     }
 
+    /// Whether a slot's head leads to a row in memory.
+    pub fn has_newest_in_memory(&self, slot: u32) -> bool {
+        let word = self.heads.get(2 * self.home(slot) + 1);
+        word >> EPOCH_SHIFT < HEAD_EPOCHS && frame_of(word).is_some()
+    }
+
+    /// Reads the heads of up to `N` slots. Each gives its node's newest row if that is in memory and was written by `epoch`.
+    /// With `must_be_only`, the index must also have no other version of the node.
     #[inline(always)]
-    pub fn head(&self, slot: u32) -> Head<'_> {
-        self.heads.group(self.home(slot)).map_or(Head::none(), Head)
+    pub fn heads<const N: usize>(
+        &self,
+        slots: &[u32],
+        epoch: Epoch,
+        must_be_only: bool,
+    ) -> Heads<'_, N> {
+        let (mut heads, mut words, mut frames) = ([Head::none(); N], [0; N], [None; N]);
+        let head_at = |home: u64| self.heads.group(home).map_or(Head::none(), Head);
+        if self.homes().is_some_and(|it| it.are_direct(slots)) {
+            let head = |&slot: &u32| head_at(u64::from(slot) + u64::from(BLOCK_SLOTS));
+            heads.iter_mut().zip(slots).for_each(|(own, slot)| *own = head(slot));
+        } else {
+            self.homes.prefetch(slots);
+            heads.iter_mut().zip(slots).for_each(|(own, &slot)| *own = head_at(self.home(slot)));
+        }
+        // This loop does nothing else, so that its cache misses overlap.
+        for (word, head) in words.iter_mut().zip(&heads[..slots.len()]) {
+            *word = head.0[1].load(Acquire);
+        }
+        let (latest, flags) = (epoch.0.min(HEAD_EPOCHS - 1), if must_be_only { IS_ONLY } else { 0 });
+        for (frame, &word) in frames.iter_mut().zip(&words[..slots.len()]) {
+            let is_wanted = (word >> EPOCH_SHIFT <= latest) & (word & flags == flags);
+            *frame = frame_of(select_unpredictable(is_wanted, word, 0));
+        }
+        Heads { heads, frames }
     }
 
     /// Prefetches what [`Index::history`] reads.
@@ -385,12 +391,6 @@ impl Index {
     #[inline(always)]
     pub fn id(&self, slot: u32) -> NodeId {
         NodeId(self.heads.get(2 * self.home(slot)) as i64)
-    }
-
-    /// The same, by a `head` that may have been looked up before the row came there.
-    #[inline(always)]
-    pub fn id_beside(&self, head: Head, slot: u32) -> NodeId {
-        Some(head.id()).filter(|id| id.0 != 0).unwrap_or_else(|| self.id(slot))
     }
 
     #[inline(always)]

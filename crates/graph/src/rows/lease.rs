@@ -6,6 +6,7 @@
 //! [*generation*](super::garbage), or period, in which it began.
 #![allow(unsafe_code)]
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use super::file::Cell;
@@ -58,6 +59,14 @@ impl Lease {
     #[inline(always)]
     pub(super) fn sealed(&self) -> &Sealed {
         &self.generation.sealed
+    }
+
+    /// As [`Lease::row_if`], or with `is_sealed` as [`Lease::past_row`]. This does not branch on which it is.
+    #[inline(always)]
+    pub(super) fn either_row<'a>(&'a self) -> impl Fn(bool, Option<Frame>) -> Option<&'a [u8]> {
+        let (past, present) = (&self.store.past.arena.frames, &self.store.arena.frames);
+        // SAFETY: as in those two.
+        move |is_sealed, frame| unsafe { select_unpredictable(is_sealed, past, present).get_if(frame) }
     }
 
     /// The row in a frame, which the caller must have found in a table of [`Lease::sealed`].

@@ -442,7 +442,7 @@ impl RowStore {
     fn cold_heat(&self) -> u8 {
         let (nodes, slots) = self.sample_slots();
         let resident =
-            slots.filter(|&slot| self.index.head(slot).newest_at(Stamp::MAX_EPOCH).1.is_some());
+            slots.filter(|&slot| self.index.has_newest_in_memory(slot));
         let mut heats: Vec<_> = resident.map(|slot| self.heat.of(self.index.place(slot))).collect();
         heats.sort_unstable();
         let cutoff = heats.get(heats.len() * 2 / SLACK as usize).copied().unwrap_or(0);

@@ -18,10 +18,7 @@ pub(super) const BLOCK: usize = 256;
 
 /// Where the rows of a block of slots are, as of their times.
 pub(super) struct Division {
-    /// The indices in the block of the rows that are sealed, and of the others.
-    pub sealed: Subset<BLOCK>,
-    pub unsealed: Subset<BLOCK>,
-    /// For each that is sealed, its step and its key there.
+    /// For each that is sealed, its step and its key there. The others' steps are beyond the last.
     pub steps: [u32; BLOCK],
     pub keys: [u32; BLOCK],
 }
@@ -31,28 +28,21 @@ impl Lease {
     #[inline(always)]
     pub(super) fn divide(&self, slots: &[u32], times: &[Time]) -> Result<Division, ReadError> {
         let sealed = self.sealed();
-        let [steps, keys] = sealed.find(slots, times);
-        let [is_sealed, unsealed] =
-            Subset::partition(&steps[..slots.len()], |&step| (step as usize) < sealed.len());
-        let mut found = Division { sealed: is_sealed, unsealed, steps, keys };
-        if sealed.is_all_certain(times, self.epoch) {
-            return Ok(found);
-        }
-        let mut doubtful = Subset::<BLOCK>::default();
-        for at in found.sealed.iter() {
-            doubtful.add_if(!sealed.is_certain(steps[at] as usize, times[at], self.epoch), at);
-        }
-        if !doubtful.is_empty()
+        let [mut steps, keys] = sealed.find(slots, times);
+        if !sealed.is_all_certain(times, self.epoch)
             && let Some(step) = self.store.step()
         {
-            let mut is_newest = [false; BLOCK];
+            let doubtful = Subset::below(slots.len(), |at| {
+                let own = steps[at] as usize;
+                own < sealed.len() && !sealed.is_certain(own, times[at], self.epoch)
+            });
             self.search_some(slots, None, &doubtful, |at, newest, _| {
-                is_newest[at] = newest.stamp.is_first() || newest.time <= step.floor(times[at]);
-                found.unsealed.add_if(is_newest[at], at);
+                if newest.stamp.is_first() || newest.time <= step.floor(times[at]) {
+                    steps[at] = u32::MAX;
+                }
             })?;
-            found.sealed.retain(|at| !is_newest[at]);
         }
-        Ok(found)
+        Ok(Division { steps, keys })
     }
 
     /// Appends, for each slot, the range of times that have the same row as its time. No range begins before
@@ -72,7 +62,9 @@ impl Lease {
             let found = self.divide(slots, times).map_err(|error| error.after(first))?;
             let (start, sealed) = (ranges.len(), self.sealed());
             ranges.resize(start + slots.len(), Time::MIN..=Time::MAX);
-            for at in found.sealed.iter() {
+            let [in_steps, unsealed] =
+                Subset::partition(&found.steps[..slots.len()], |&it| (it as usize) < sealed.len());
+            for at in in_steps.iter() {
                 let (step, key) = (found.steps[at] as usize, found.keys[at]);
                 let from = sealed.start(slots[at], step, key);
                 let from = from.filter(|&from| from > least).unwrap_or_else(|| created(slots[at]));
@@ -81,7 +73,7 @@ impl Lease {
             let searched = self.search_some(
                 slots,
                 Some(times),
-                &found.unsealed,
+                &unsealed,
                 |at, version, (history, place)| {
                     let next = (place + 1 < history.len()).then(|| history.get(place + 1));
                     let next = next.filter(|next| next.stamp.epoch() <= self.epoch);

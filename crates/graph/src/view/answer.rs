@@ -1,21 +1,23 @@
-//! Reads the picks from lists that have sealed entries.
+//! Reads the picks from lists that [`Wholes`] has found.
 //!
-//! The answer's columns first get room for all of a block's picks. Those are then sorted by kind, and each kind is read in
-//! loops of its own and put in its places: the entries of segments in memory, those on disk, and those that are not sealed.
+//! Nearly all of those lie in [runs](super::runs) that are in memory. So every pick is first read as if it did, straight into
+//! the answer's columns. The others then have zeros there, and are read in loops of their own and put in their places: the
+//! entries of segments on disk, and those of spans.
 
 use zerocopy::IntoBytes;
 
-use super::picks::{Pick, Picker, Picks};
+use super::picks::{Located, Pick, Picker, Picks, last, read_late_times};
 use super::wholes::{Whole, Wholes};
 use crate::edge_data::copy_each;
+use crate::lists::array::Entry;
 use crate::lists::sealed::cache::Wanted;
-use crate::lists::sealed::format::Packed;
-use crate::machine::{Subset, prefetch_all};
+use crate::lists::stripe::data_bytes;
+use crate::machine::Subset;
 use crate::{Damage, EdgeData, Handle, Schema};
 
 /// One list in this many adds its picks to the heat of their segments.
 const COUNTED: usize = 16;
-/// The picks from segments in memory are read once there are this many, while their cache lines are still near.
+/// This many picks are read together, while their cache lines are still near.
 const READ_TOGETHER: usize = 256;
 /// Those from the disk are read once there are this many, or else at the end of the block.
 const MOST_ON_DISK: usize = 1 << 14;
@@ -23,7 +25,7 @@ const MOST_ON_DISK: usize = 1 << 14;
 /// Where the picks of one request go, and the space in which they wait to be read.
 pub(super) struct Answer<'a> {
     columns: Columns<'a>,
-    /// The picks that are not sealed, until they are put in their places.
+    /// The picks that are in spans, until they are put in their places.
     unsealed: (Vec<Handle>, EdgeData),
 }
 
@@ -33,57 +35,34 @@ struct Columns<'a> {
     neighbors: &'a mut Vec<Handle>,
     edges: Option<&'a mut EdgeData>,
     wants_known_at: bool,
-    /// How many picks the block has.
+    /// How many picks of the block they have so far.
     total: usize,
-    /// Picks from segments in memory that have yet to be read, each with its place.
-    waiting: Vec<(usize, Packed<'a>)>,
+    located: Located<'a>,
     /// The picks from segments on disk, each with its index in its page and its place.
     on_disk: Vec<Wanted<'a, (u32, usize)>>,
-    /// The places of the picks that are not sealed.
+    /// The places of the picks that are in spans.
     unsealed: Vec<usize>,
 }
 
-/// The last `count` values of a column.
-fn last<T>(column: &mut [T], count: usize) -> &mut [T] {
-    let start = column.len() - count;
-    &mut column[start..]
-}
-
-impl Columns<'_> {
-    fn begin_block(&mut self, total: usize) {
-        self.total = total;
-        self.neighbors.resize(self.neighbors.len() + total, Handle(0));
-        if let Some(edges) = &mut self.edges {
-            edges.times.resize(edges.times.len() + total, 0);
-            if self.wants_known_at {
-                edges.known_at.resize(edges.known_at.len() + total, 0);
-            }
-            edges.add_blank_values(total, self.schema);
-        }
-    }
-
+impl<'a> Columns<'a> {
+    /// Appends some picks, with zeros for those that are not in runs in memory.
     #[inline(never)]
-    fn fill(&mut self) {
-        let Self { schema, waiting, total, .. } = self;
-        prefetch_all(&*waiting, |(_, Packed { bytes, format }), fetch| {
-            fetch.add_ends(&bytes[..format.stride()]);
-        });
-        let neighbors = last(self.neighbors, *total);
-        waiting.iter().for_each(|(place, it)| neighbors[*place] = it.neighbor());
-        if let Some(edges) = &mut self.edges {
-            let times = last(&mut edges.times, *total);
-            waiting.iter().for_each(|(place, it)| times[*place] = it.own_time());
-            if self.wants_known_at {
-                let known_at = last(&mut edges.known_at, *total);
-                waiting.iter().for_each(|(place, it)| known_at[*place] = it.known_at());
-            }
-            let starts = [
-                edges.ids.len() - *total * usize::from(schema.edge_ids()),
-                edges.attrs.len() - *total * schema.attr_bytes(),
-            ];
-            edges.put_values(starts, waiting.iter().map(|(place, it)| (*place, it.data())), schema);
+    fn append(&mut self, wholes: &Wholes<'a>, picks: &[Pick]) {
+        let (schema, located, runs) = (self.schema, &mut self.located, &wholes.runs);
+        let wanted = (schema, self.edges.is_some() && data_bytes(schema) > 0);
+        match runs.are_single() {
+            true => located.set(picks, wanted, |it| runs.piece_among(it, 0).locate(it)),
+            false => located.set(picks, wanted, |it| runs.piece(it).locate(it)),
         }
-        waiting.clear();
+        located.read(self.neighbors, self.edges.as_deref_mut(), schema);
+        self.total += picks.len();
+        let Some(edges) = &mut self.edges else { return };
+        if self.wants_known_at {
+            edges.known_at.extend(located.entries.iter().map(Entry::time));
+        }
+        if wholes.lists.lists.has_late {
+            read_late_times(last(&mut edges.times, picks.len()), |at| runs.in_stripe(picks[at]));
+        }
     }
 
     /// Puts some entries in their places.
@@ -133,9 +112,9 @@ impl<'a> Answer<'a> {
         edges: Option<&'a mut EdgeData>,
         wants_known_at: bool,
     ) -> Self {
-        let (total, waiting, on_disk, unsealed) = Default::default();
+        let (total, located, on_disk, unsealed) = Default::default();
         let columns =
-            Columns { schema, neighbors, edges, wants_known_at, total, waiting, on_disk, unsealed };
+            Columns { schema, neighbors, edges, wants_known_at, total, located, on_disk, unsealed };
         Self { columns, unsealed: Default::default() }
     }
 
@@ -147,7 +126,7 @@ impl<'a> Answer<'a> {
         pick: impl FnOnce(&mut WholePicks<'_, 'a>),
     ) -> Result<(), Damage> {
         let (Self { columns, unsealed: (neighbors, edges) }, spans) = (self, wholes.spans.found());
-        columns.begin_block(total);
+        columns.total = 0;
         let expected = spans.iter().map(|it| it.len).sum::<u64>().min(total as u64);
         let wanted = Some(&mut *edges).filter(|_| columns.edges.is_some());
         let unsealed =
@@ -158,14 +137,13 @@ impl<'a> Answer<'a> {
             columns,
             unsealed,
             known_at: Vec::new(),
-            next: 0,
             is_counted,
             outcome: Ok(()),
         };
         pick(&mut picks);
-        assert_eq!(picks.next, total);
+        assert_eq!(picks.columns.total, total);
         picks.unsealed.read(spans);
-        picks.read_sealed(1);
+        picks.read_disk(1);
         let WholePicks { known_at, outcome, .. } = picks;
         edges.known_at = known_at;
         let mut places = std::mem::take(&mut columns.unsealed);
@@ -185,8 +163,6 @@ pub(super) struct WholePicks<'p, 'a> {
     unsealed: Picks<'p>,
     /// When each of those became known, if that is wanted.
     known_at: Vec<crate::Time>,
-    /// The place of the next pick.
-    next: usize,
     /// Whether picks add to the heat of their segments.
     is_counted: bool,
     outcome: Result<(), Damage>,
@@ -199,43 +175,53 @@ impl Picker<Whole> for WholePicks<'_, '_> {
     }
 
     fn take(&mut self, block: &[Whole], picks: &[Pick]) {
-        let reaches = &self.wholes.runs.found;
+        let Wholes { runs, spans, .. } = self.wholes;
         for picks in picks.chunks(READ_TOGETHER) {
-            let [sealed, unsealed] =
-                Subset::partition(picks, |it| it.entry() < reaches[it.list()].len);
-            self.take_sealed(block.len(), picks, &sealed);
-            self.take_unsealed(block, picks, &unsealed);
-            self.next += picks.len();
+            let first = self.columns.total;
+            self.columns.append(self.wholes, picks);
+            if self.is_counted {
+                self.count_reads(block.len(), picks);
+            }
+            if runs.reach_disk {
+                self.take_on_disk(first, picks);
+            }
+            if !spans.found().is_empty() {
+                self.take_unsealed(block, first, picks);
+            }
         }
     }
 }
 
 impl WholePicks<'_, '_> {
-    /// Takes `some` of the next picks, from a block of so many `lists`.
-    #[inline(always)]
-    fn take_sealed(&mut self, lists: usize, picks: &[Pick], some: &Subset<READ_TOGETHER>) {
-        let (runs, Columns { waiting, on_disk, .. }) = (&self.wholes.runs, &mut *self.columns);
-        for at in some.iter() {
-            let (list, place) = (picks[at].list(), self.next + at);
-            let (segment, position) = runs.locate(list, picks[at].entry());
-            if self.is_counted && list.is_multiple_of(COUNTED) {
-                segment.stored.count_reads(runs.reader, COUNTED.min(lists - list));
+    /// Adds some picks from a block of so many `lists` to the heat of their segments.
+    #[inline(never)]
+    fn count_reads(&self, lists: usize, picks: &[Pick]) {
+        let counted = Subset::<READ_TOGETHER>::select(picks, |it| it.list() % COUNTED == 0);
+        for pick in counted.iter().map(|at| picks[at]) {
+            if let Some(segment) = self.wholes.runs.piece(pick).segment {
+                segment.stored.count_reads(self.wholes.runs.reader, COUNTED.min(lists - pick.list()));
             }
-            if let Some((bytes, _)) = segment.in_memory(position) {
-                waiting.push((place, Packed { bytes, format: &segment.format }));
-            } else {
-                let (page, index) = segment.format.place(position);
-                on_disk.push(Wanted { segment, page, purpose: (index, place) });
-            }
-        }
-        if waiting.len() >= READ_TOGETHER || on_disk.len() >= MOST_ON_DISK {
-            self.read_sealed(MOST_ON_DISK);
         }
     }
 
-    #[inline(always)]
-    fn take_unsealed(&mut self, block: &[Whole], picks: &[Pick], some: &Subset<READ_TOGETHER>) {
-        let (Wholes { runs, spans, waiting, .. }, next) = (self.wholes, self.next);
+    /// Takes those that are on disk of some picks, whose places begin at `first`.
+    #[inline(never)]
+    fn take_on_disk(&mut self, first: usize, picks: &[Pick]) {
+        for (place, &pick) in (first..).zip(picks) {
+            let piece = self.wholes.runs.piece(pick);
+            if let Some(segment) = piece.segment.filter(|it| it.memory().is_none()) {
+                let (page, index) = segment.format.place(piece.locate(pick).1 as u32);
+                self.columns.on_disk.push(Wanted { segment, page, purpose: (index, place) });
+            }
+        }
+        self.read_disk(MOST_ON_DISK);
+    }
+
+    /// The same for those that are in spans.
+    #[inline(never)]
+    fn take_unsealed(&mut self, block: &[Whole], next: usize, picks: &[Pick]) {
+        let Wholes { runs, spans, waiting, .. } = self.wholes;
+        let some = Subset::<READ_TOGETHER>::select(picks, |it| it.entry() >= runs.found[it.list()].len);
         let own = &mut [Pick::default(); READ_TOGETHER][..some.members().len()];
         for (own, pick) in own.iter_mut().zip(some.iter().map(|at| picks[at])) {
             *own = Pick::new(block[pick.list()].span, pick.entry() - runs.found[pick.list()].len);
@@ -250,10 +236,8 @@ impl WholePicks<'_, '_> {
         }
     }
 
-    /// Reads the sealed picks so far. Those on disk wait if they are fewer than `least`.
-    #[inline(never)]
-    fn read_sealed(&mut self, least: usize) {
-        self.columns.fill();
+    /// Reads the picks so far that are on disk, unless they are fewer than `least`.
+    fn read_disk(&mut self, least: usize) {
         if self.columns.on_disk.len() >= least && self.outcome.is_ok() {
             self.outcome = self.columns.read_disk(self.wholes);
         }

@@ -7,8 +7,9 @@ use std::ops::Range;
 use super::View;
 use super::ahead::WaitingEntries;
 use super::runs::Runs;
-use super::spans::{BLOCK, take_steps};
+use super::spans::BLOCK;
 use crate::lists::sealed::segment::Reader;
+use crate::lists::search::take_steps;
 use crate::state::ListsState;
 use crate::time::dates::{FoundAhead, Known};
 use crate::{Damage, Time};
@@ -40,7 +41,7 @@ impl View {
         let ahead = self.times().ahead.get(lists.table());
         let ahead = ahead.filter(|_| wanted.iter().any(|it| self.is_ahead(&it.1)));
         let waiting = ahead.and_then(|it| WaitingEntries::new(it, &self.when));
-        let mut runs = Runs::new(&lists.shelves, &self.when, Reader::Past, None);
+        let mut runs = Runs::new((&lists.shelves, None), &self.when, Reader::Past, None);
         let (mut slots, mut unsealed, mut searches) = (Vec::new(), Vec::new(), Vec::new());
         for (wanted, counts) in wanted.chunks(BLOCK).zip(counts.chunks_mut(BLOCK)) {
             slots.clear();

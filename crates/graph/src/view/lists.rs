@@ -2,7 +2,7 @@
 //!
 //! Nodes are taken a block at a time, and each block goes through three stages. [`Spans`] finds each
 //! list's *span*, the range of it that may be drawn from. The positions are then drawn, which is only
-//! arithmetic. Last, [`Picks`] reads the entries at those positions. A relation with sealed entries goes through
+//! arithmetic. Last, [`Picks`] reads the entries at those positions. A read of the past, or of a relation with sealed entries, goes through
 //! the same stages in [`Wholes`] and [`Answer`].
 
 use super::View;
@@ -123,7 +123,8 @@ impl View {
         choice.gaps = Gaps::new(self, lists, until, window).filter(|_| !self.has_removed);
         let waiting = self.waiting(lists, until).map(|it| it.for_picks(nodes.len()));
         let (waiting, own) = (waiting.as_ref(), self.nodes());
-        if !lists.shelves.is_empty() {
+        let is_past = || until.iter().any(|&until| until < self.when.clock);
+        if !lists.shelves.is_empty() || (lists.schema.timed.is_some() && is_past()) {
             let mut wholes = Wholes::new(self, lists, waiting, until, window)?;
             if is_listing {
                 wholes = wholes.for_listing();

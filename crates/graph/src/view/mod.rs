@@ -11,6 +11,7 @@ mod ahead;
 mod answer;
 mod archived;
 mod counts;
+mod cuttings;
 mod dated;
 mod erased;
 mod gaps;

@@ -12,18 +12,16 @@ use std::ops::Range;
 
 use super::ahead::WaitingEntries;
 use super::spans::Span;
-use crate::lists::entries::Entry;
+use crate::lists::array::{Entry, EntryArray, are_inline};
 use crate::lists::stripe::{Stripe, data_bytes};
 use crate::lists::tails::Tails;
-use crate::machine::{Subset, prefetch, prefetch_all};
+use crate::machine::{Subset, fetch_each, prefetch_all};
 use crate::state::ListsState;
 use crate::{EdgeData, Handle, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
 /// cache.
 pub(super) const CAPACITY: usize = 1024;
-/// How many picks lie between the prefetch of a neighbor and its use.
-const AHEAD: usize = 64;
 
 /// One sampled entry: the index of its list in the block, and its number in that list.
 #[derive(Clone, Copy, Default)]
@@ -83,6 +81,60 @@ impl<'a> Picker<Span<'a>> for Picks<'a> {
     }
 }
 
+/// Where the entries of some picks are in memory.
+#[derive(Default)]
+pub(super) struct Located<'a> {
+    pub entries: Vec<Entry<'a>>,
+    /// If attributes or edge ids are wanted and are not inline, the bytes from those of each on.
+    values: Vec<&'a [u8]>,
+}
+
+impl<'a> Located<'a> {
+    /// Takes these in place of those that it had. `locate` gives the array and the position of each.
+    #[inline(always)]
+    pub fn set(
+        &mut self,
+        picks: &[Pick],
+        (schema, wants_values): (&Schema, bool),
+        locate: impl Fn(Pick) -> (&'a EntryArray, u64),
+    ) {
+        self.entries.clear();
+        self.entries.extend(picks.iter().map(
+            #[inline(always)]
+            |&pick| {
+                let (array, position) = locate(pick);
+                array.entry(array.place(position).0)
+            },
+        ));
+        self.values.clear();
+        if wants_values && !are_inline(schema) {
+            self.values.extend(picks.iter().map(|&it| locate(it)).map(|it| it.0.values(it.1)));
+        }
+    }
+
+    /// Appends their neighbors, and their own times, ids and attributes as far as the graph has them.
+    #[inline(never)]
+    pub fn read(&self, neighbors: &mut Vec<Handle>, edges: Option<&mut EdgeData>, schema: &Schema) {
+        let (Self { entries, values }, is_timed) = (self, schema.timed.is_some());
+        if is_timed {
+            fetch_each(entries, |it| [it.first_byte(), it.last_byte()]);
+        } else {
+            fetch_each(entries, |it| [it.first_byte()]);
+        }
+        neighbors.extend(entries.iter().map(Entry::neighbor));
+        let Some(edges) = edges else { return };
+        if is_timed {
+            edges.times.extend(entries.iter().map(Entry::own_time));
+        }
+        if are_inline(schema) {
+            edges.extend_values(entries.iter().map(|it| &it.values()[..]), schema);
+        } else {
+            prefetch_all(values, |values, fetch| fetch.add_lines::<2>(values.get(..data_bytes(schema)).unwrap_or_default()));
+            edges.extend_values(values.iter().copied(), schema);
+        }
+    }
+}
+
 pub(super) struct Picks<'a> {
     schema: &'a Schema,
     waiting: Option<&'a WaitingEntries<'a>>,
@@ -91,12 +143,10 @@ pub(super) struct Picks<'a> {
     /// Those that wait to be read. A pick's *place* is its index here.
     picks: Vec<Pick>,
     /// Where each one's entry is, unless that is in a tail.
-    entries: Vec<Entry<'a>>,
+    located: Located<'a>,
     wants_values: bool,
     /// Whether times are wanted, and some stripe has late entries.
     may_be_late: bool,
-    /// If attributes or edge ids are wanted, the stripe's bytes from those of each pick on.
-    values: Vec<&'a [u8]>,
     /// For each pick in a tail, its place and where its entry is.
     in_tails: Vec<(u16, &'a Tails, u64)>,
     /// The same for each pick that is ahead of the clock.
@@ -136,10 +186,9 @@ impl<'a> Picks<'a> {
             neighbors,
             edges,
             picks: Vec::with_capacity(room),
-            entries: Vec::with_capacity(room),
+            located: Located::default(),
             wants_values,
             may_be_late,
-            values: Vec::with_capacity(if wants_values { room } else { 0 }),
             in_tails: Vec::new(),
             in_runs: Vec::new(),
         }
@@ -148,38 +197,21 @@ impl<'a> Picks<'a> {
     /// Appends the entries that have been picked from this block.
     #[inline(never)]
     pub fn read(&mut self, block: &[Span<'a>]) {
-        let (picks, entries) = (&self.picks, &mut self.entries);
-        let mut beyond = Subset::<CAPACITY>::default();
-        entries.resize(picks.len(), Entry::NONE);
-        self.values.resize(if self.wants_values { picks.len() } else { 0 }, &[]);
-        let values = &mut self.values[..];
-        for (place, (entry, &pick)) in entries.iter_mut().zip(picks).enumerate() {
-            let (stripe, position, is_there) = in_stripe(block, pick);
-            *entry = stripe.entries.at(position);
-            if let Some(values) = values.get_mut(place) {
-                *values = stripe.values_from(position);
-            }
-            beyond.add_if(!is_there, place);
-        }
-        let (start, (first, later)) =
-            (self.neighbors.len(), entries.split_at(entries.len().min(AHEAD)));
-        first.iter().for_each(|entry| prefetch(entry.first_byte()));
-        self.neighbors.extend(entries.iter().zip(later).map(|(entry, later)| {
-            prefetch(later.first_byte());
-            entry.neighbor()
-        }));
-        self.neighbors.extend(entries[later.len()..].iter().map(Entry::neighbor));
-        let neighbors = &mut self.neighbors[start..];
-        // The times are read in a loop of their own, since more misses overlap in a shorter one.
-        let times = self.edges.as_mut().filter(|_| self.schema.timed.is_some());
-        let times = times.map_or(&mut [][..], |edges| {
-            let start = edges.times.len();
-            edges.times.extend(entries.iter().map(Entry::time));
-            &mut edges.times[start..]
+        let (picks, start) = (&self.picks, self.neighbors.len());
+        self.located.set(picks, (self.schema, self.wants_values), |pick| {
+            let (stripe, position, _) = in_stripe(block, pick);
+            (&stripe.entries.array, position)
         });
-
+        let beyond = Subset::<CAPACITY>::select(picks, |&pick| !in_stripe(block, pick).2);
+        self.located.read(self.neighbors, self.edges.as_deref_mut(), self.schema);
+        let neighbors = &mut self.neighbors[start..];
+        let times = self.edges.as_mut().filter(|_| self.schema.timed.is_some());
+        let times = times.map_or(&mut [][..], |edges| last(&mut edges.times, picks.len()));
         if self.may_be_late {
-            read_own_times(block, picks, times);
+            read_late_times(times, |place| {
+                let (stripe, position, is_there) = in_stripe(block, picks[place]);
+                is_there.then_some((stripe, position))
+            });
         }
 
         self.in_tails.clear();
@@ -222,16 +254,13 @@ impl<'a> Picks<'a> {
         self.picks.clear();
     }
 
-    /// Appends the picks' ids and attributes, given the places of those that are `beyond` their stripes.
+    /// Corrects the ids and attributes of the picks that are `beyond` their stripes.
     #[inline(always)]
     fn read_values(&mut self, block: &[Span<'a>], beyond: &Subset<CAPACITY>) {
         let Some(edges) = self.edges.as_mut().filter(|_| self.wants_values) else { return };
-        let (first_id, first_attr, width) =
-            (edges.ids.len(), edges.attrs.len(), self.schema.attr_bytes());
-        for values in self.values.chunks(CAPACITY / 2) {
-            prefetch_all(values, |values, fetch| fetch.add(values.first()));
-            edges.extend_values(values.iter().copied(), self.schema);
-        }
+        let (count, width) = (self.picks.len(), self.schema.attr_bytes());
+        let (first_id, first_attr) =
+            (edges.ids.len().saturating_sub(count), edges.attrs.len() - count * width);
         let mut one = EdgeData::default();
         for place in beyond.iter() {
             let (span @ Span { list, .. }, position) = locate(block, self.picks[place]);
@@ -249,13 +278,23 @@ impl<'a> Picks<'a> {
     }
 }
 
-/// Gives the picks that are late entries of stripes their own times.
+/// The last `count` values of a column.
+pub(super) fn last<T>(column: &mut [T], count: usize) -> &mut [T] {
+    let start = column.len() - count;
+    &mut column[start..]
+}
+
+/// Gives the picks that are late entries of stripes their own times. `in_stripe` gives the stripe and the position of the pick
+/// at a place, if it is in one.
 #[inline(never)]
-fn read_own_times(block: &[Span], picks: &[Pick], times: &mut [Time]) {
+pub(super) fn read_late_times<'a>(
+    times: &mut [Time],
+    in_stripe: impl Fn(usize) -> Option<(&'a Stripe, u64)>,
+) {
     let (mut marks, mut late) = (Vec::with_capacity(CAPACITY / 4), Vec::new());
-    for (first, group) in (0..).step_by(CAPACITY / 4).zip(picks.chunks(CAPACITY / 4)) {
-        for (place, &pick) in (first..).zip(group) {
-            if let (stripe, position, true) = in_stripe(block, pick)
+    for first in (0..times.len()).step_by(CAPACITY / 4) {
+        for place in first..times.len().min(first + CAPACITY / 4) {
+            if let Some((stripe, position)) = in_stripe(place)
                 && let Some(mark) = stripe.late.mark(position)
             {
                 marks.push((place, mark));

@@ -1,72 +1,76 @@
-//! Finding the sealed entries that a read may see, for a block of nodes at a time.
+//! Finding the entries that times alone decide on, for a block of nodes at a time.
 //!
-//! Those are a list's runs in some consecutive segments, of which only the first and the last may need a search. As in
-//! [`spans`](super::spans), each step runs over the whole block, so that its cache misses overlap. So do its reads of the disk.
+//! An epoch has every entry that is earlier than its clock. So a read of the past needs to know nothing of epochs, tails or
+//! what waits. Its part of a list is a *run* in each of some consecutive segments, and one in the stripe, and only the first and
+//! the last of those may need [trimming](crate::lists::trimming). A read whose times reach further gets only its sealed entries
+//! here. As in [`spans`](super::spans), each step runs over the whole block, so that its cache misses overlap.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
+use super::cuttings::Cuttings;
+use super::picks::Pick;
 use super::spans::BLOCK;
+use crate::lists::Lists;
+use crate::lists::array::{EntryArray, NO_ENTRIES};
 use crate::lists::cuts::Cut;
-use crate::lists::sealed::cache::Wanted;
-use crate::lists::sealed::format::Edge;
 use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::segment::{Reader, Segment};
 use crate::lists::sealed::shelf::{Shelves, Start};
-use crate::lists::search::Bracket;
-use crate::machine::{Subset, prefetch_all};
+use crate::lists::search::Search;
+use crate::lists::starts::Bounds;
+use crate::lists::stripe::Stripe;
+use crate::lists::trimming::{Run, trim};
+use crate::machine::{Subset, fetch_each, prefetch_all};
 use crate::nodes::When;
 use crate::{Damage, Time};
 
-/// With the page that it needs, a search reads up to this many more of its run, on the side where picks will be. That
-/// takes the disk no longer, and saves those a read of their own.
-const PAGES_AHEAD: u32 = 4;
+/// The entries of one list that a read may see here.
+#[derive(Clone, Copy)]
+pub(super) struct Reach {
+    /// Its first piece, and how many it has.
+    first: u32,
+    pieces: u32,
+    pub len: u64,
+}
 
-/// The sealed entries of one list that a read may see.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Reach<'a> {
+/// What a [`Reach`] has of one run.
+#[derive(Clone, Copy)]
+pub(super) struct Piece<'a> {
+    array: &'a EntryArray,
+    /// It is `None` in a stripe.
+    pub segment: Option<&'a Segment>,
+    /// The number of its first entry among those of the reach, and how much greater each entry's position is than its number.
+    number: u64,
+    shift: u64,
+}
+
+impl<'a> Piece<'a> {
+    const NONE: Self = Self { array: &NO_ENTRIES, segment: None, number: 0, shift: 0 };
+
+    /// The array and the position of one of its picks.
+    #[inline(always)]
+    pub fn locate(&self, pick: Pick) -> (&'a EntryArray, u64) {
+        (self.array, self.shift.wrapping_add(pick.entry()))
+    }
+}
+
+/// The segments that may have some of one list's entries for a read.
+struct Shelved<'a> {
     segments: &'a [Segment],
     /// Where its run in each of those begins and ends.
     starts: &'a [Start],
     ends: &'a [Start],
-    /// Where in [`Runs::sums`] the runs' lengths are, added up.
-    sums: u32,
-    /// Its earliest time, and the time before which it ends.
-    since: Time,
-    before: Time,
+    /// The read's earliest time, and the time before which it ends.
+    times: [Time; 2],
     /// Whether it goes on with the entries of that last time, as far as they are not tied to a later epoch.
     has_ties: bool,
-    /// How many entries of the first run are too early.
-    skipped: u64,
-    pub len: u64,
-    /// Whether the read's times end before the unsealed entries begin.
-    pub is_all: bool,
-}
-
-/// The search for one end of a [`Reach`].
-struct Cutting<'a> {
-    bracket: Bracket,
-    segment: &'a Segment,
-    /// What its next step reads, if the segment is in memory, and how many entries that is.
-    bytes: &'a [u8],
-    count: u8,
-    is_end: bool,
-    reach: u16,
-}
-
-pub(super) struct Runs<'a> {
-    shelves: &'a Shelves,
-    when: &'a When,
-    pub reader: Reader,
-    /// The start of the window at the newest epoch, if the read begins at that of its own.
-    newest_horizon: Option<Time>,
-    pub found: Vec<Reach<'a>>,
-    sums: Vec<u64>,
-    /// How often the most runs that any reach has must be halved to leave one.
-    halvings: u32,
-    cuts: Vec<Option<Cut<'a>>>,
-    cuttings: Vec<Cutting<'a>>,
-    wanted: Vec<Wanted<'a, Option<usize>>>,
+    /// The list's index in the block.
+    list: u16,
+    /// Which of the runs to be trimmed are its first and its last.
+    outer: [u16; 2],
+    /// What remembers where the window begins in its first run.
+    cut: Option<Cut<'a>>,
 }
 
 #[inline(always)]
@@ -74,34 +78,65 @@ fn number(start: &Start) -> u64 {
     u32::from_le_bytes(*start).into()
 }
 
-impl Reach<'_> {
-    /// The positions of its first run or its last.
+impl<'a> Shelved<'a> {
+    /// Its whole run in one of its segments.
     #[inline(always)]
-    fn run(&self, is_last: bool) -> Range<u64> {
-        let run = if is_last { self.ends.len() - 1 } else { 0 };
-        number(&self.starts[run])..number(&self.ends[run])
+    fn run(&self, at: usize) -> Run<'a> {
+        let (start, end) = (number(&self.starts[at]), number(&self.ends[at]));
+        Run { array: &self.segments[at].array, start, end, times: self.times }
     }
+}
+
+pub(super) struct Runs<'a> {
+    shelves: &'a Shelves,
+    /// Without these it finds only sealed entries.
+    stripes: Option<&'a Lists>,
+    when: &'a When,
+    pub reader: Reader,
+    /// The start of the window at the newest epoch, if the read begins at that of its own.
+    newest_horizon: Option<Time>,
+    pub found: Vec<Reach>,
+    /// For each list, whether its reach has all the stored entries that the read may see.
+    pub is_all: [bool; BLOCK],
+    /// Whether any reach has a run on disk.
+    pub reach_disk: bool,
+    /// The first stands for all that no reach has.
+    pieces: Vec<Piece<'a>>,
+    /// How often the most pieces that any reach has must be halved to leave one.
+    halvings: u32,
+    slots: Vec<u32>,
+    /// Each list that may have a run in its stripe, with where that is.
+    links: Vec<(usize, Bounds<'a>)>,
+    shelved: Vec<Shelved<'a>>,
+    /// The runs to be trimmed: an empty one, those of the `links`, and then the outer ones in segments.
+    runs: Vec<Run<'a>>,
+    searches: Vec<Search<'a>>,
 }
 
 impl<'a> Runs<'a> {
     pub fn new(
-        shelves: &'a Shelves,
+        (shelves, stripes): (&'a Shelves, Option<&'a Lists>),
         when: &'a When,
         reader: Reader,
         newest_horizon: Option<Time>,
     ) -> Self {
-        let (found, sums, halvings, cuts, cuttings, wanted) = Default::default();
+        let (found, pieces, slots, links, shelved, runs, searches) = Default::default();
         Self {
             shelves,
+            stripes,
             when,
             reader,
             newest_horizon,
             found,
-            sums,
-            halvings,
-            cuts,
-            cuttings,
-            wanted,
+            is_all: [false; BLOCK],
+            reach_disk: false,
+            pieces,
+            halvings: 0,
+            slots,
+            links,
+            shelved,
+            runs,
+            searches,
         }
     }
 
@@ -111,272 +146,228 @@ impl<'a> Runs<'a> {
         slots: &[u32],
         times: impl Fn(usize) -> (Time, Time),
     ) -> Result<(), Damage> {
-        self.find_segments(slots, times);
-        self.add_up();
-        self.search()?;
-        for &Cutting { ref bracket, reach, is_end, .. } in &self.cuttings {
-            let reach = &mut self.found[usize::from(reach)];
-            let outside = match is_end {
-                true => reach.run(true).end - bracket.found(),
-                false => bracket.found() - reach.run(false).start,
-            };
-            reach.skipped += if is_end { 0 } else { outside };
-            reach.len = reach.len.saturating_sub(outside);
+        assert!(slots.len() <= BLOCK);
+        slots.clone_into(&mut self.slots);
+        let (mut throughs, mut sealed) = ([Time::MIN; BLOCK], Subset::default());
+        if !self.shelves.is_empty() {
+            sealed = Subset::below(slots.len(), |at| {
+                throughs[at] = self.shelves.through(slots[at]);
+                times(at).0 < throughs[at]
+            });
         }
-        if self.cuts.is_empty() { Ok(()) } else { self.leave_cuts() }
+        let unsealed = Subset::below(slots.len(), |at| {
+            self.is_all[at] = times(at).1 < throughs[at];
+            !self.is_all[at]
+        });
+        self.find_links(&unsealed, |at| (times(at).0.max(throughs[at]), times(at).1));
+        self.find_segments(&sealed, times);
+        self.gather();
+        trim(&mut self.runs, &mut self.searches);
+        self.trim_by_pages()?;
+        self.add_up();
+        Ok(())
     }
 
-    /// The segment of an entry of a reach, and its position there.
+    /// Whether no reach has several pieces.
+    pub fn are_single(&self) -> bool {
+        self.halvings == 0
+    }
+
+    /// The piece that has a pick. If that lies beyond its reach, the piece has no segment and reads as zeros.
     #[inline(always)]
-    pub fn locate(&self, at: usize, entry: u64) -> (&'a Segment, u32) {
-        let Reach { segments, ends, sums, skipped, .. } = self.found[at];
-        let (sums, entry) = (&self.sums[sums as usize..][..ends.len()], entry + skipped);
-        let (mut run, mut left) = (0, sums.len());
-        // Every entry of the block takes the same number of steps, which the processor can predict.
-        for _ in 0..self.halvings {
-            let later = run + left / 2;
-            run = select_unpredictable(sums[later.saturating_sub(1)] <= entry, later, run);
+    pub fn piece(&self, pick: Pick) -> &Piece<'a> {
+        self.piece_among(pick, self.halvings)
+    }
+
+    /// The same, for a caller that knows how often the pieces must be halved.
+    #[inline(always)]
+    pub fn piece_among(&self, pick: Pick, halvings: u32) -> &Piece<'a> {
+        let (Reach { first, pieces, len }, entry) = (self.found[pick.list()], pick.entry());
+        let (mut at, mut left) = (first as usize, pieces as usize);
+        // Every pick of the block takes the same number of steps, which the processor can predict.
+        for _ in 0..halvings {
+            let later = at + left / 2;
+            at = select_unpredictable(self.pieces[later].number <= entry, later, at);
             left -= left / 2;
         }
-        (&segments[run], (number(&ends[run]) + entry - sums[run]) as u32)
+        &self.pieces[select_unpredictable(entry < len, at, 0)]
     }
 
-    /// The segments of a reach, each with the positions that it has there. Some of those may be empty.
+    /// The stripe that has a pick and its position there, if it is in such a run.
     #[inline(always)]
-    pub fn ranges(&self, at: usize) -> impl Iterator<Item = (&'a Segment, Range<u64>)> {
-        let Reach { segments, starts, ends, mut skipped, mut len, .. } = self.found[at];
-        segments.iter().zip(starts.iter().zip(ends)).map(move |(segment, (start, end))| {
-            let first = number(end).min(number(start) + skipped);
-            let count = len.min(number(end) - first);
-            (skipped, len) = (skipped - (first - number(start)), len - count);
-            (segment, first..first + count)
+    pub fn in_stripe(&self, pick: Pick) -> Option<(&'a Stripe, u64)> {
+        let piece = self.piece(pick);
+        let is_there = piece.segment.is_none() && piece.array.is_in_memory();
+        is_there.then(|| (self.stripe(pick.list()), piece.locate(pick).1))
+    }
+
+    /// The stripe of a list that has a run in one.
+    #[inline(always)]
+    pub fn stripe(&self, list: usize) -> &'a Stripe {
+        &self.stripes.expect("it looks in stripes").find(self.slots[list]).0.stripe
+    }
+
+    /// The runs of a reach: each one's segment, unless it is in the stripe, and its positions. None is empty.
+    #[inline(always)]
+    pub fn ranges(&self, at: usize) -> impl Iterator<Item = (Option<&'a Segment>, Range<u64>)> {
+        let Reach { first, pieces, len } = self.found[at];
+        let own = &self.pieces[first as usize..][..if len > 0 { pieces as usize } else { 0 }];
+        let ends = own.iter().skip(1).map(|it| it.number).chain([len]);
+        own.iter().zip(ends).map(|(it, end)| {
+            (it.segment, it.shift.wrapping_add(it.number)..it.shift.wrapping_add(end))
         })
     }
 
+    /// Finds where `some` lists are in their stripes, if their times end before their tails may begin.
     #[inline(never)]
-    fn find_segments(&mut self, slots: &[u32], times: impl Fn(usize) -> (Time, Time)) {
-        let When { epoch, clock, .. } = *self.when;
-        self.found.clear();
-        self.cuts.clear();
-        self.cuts.resize(self.newest_horizon.map_or(0, |_| slots.len()), None);
-        self.found.extend(slots.iter().enumerate().map(
-            #[inline(always)]
-            |(at, &slot)| {
-                let (since, until) = times(at);
-                let Some(shelf) = self.shelves.get(shelf_of(slot)) else { return Reach::default() };
-                let is_all = until < shelf.layout.through;
-                let (node, until) = (slot - shelf.first_slot, until.min(clock));
-                let shelf =
-                    if self.newest_horizon.is_some() { shelf } else { shelf.as_of(since, until) };
-                let within = shelf.between(since, until);
-                let ([starts, ends], segments) =
-                    (shelf.runs(node, within.clone()), &shelf.segments[within]);
-                if let Some((horizon, first)) = self.newest_horizon.zip(segments.first())
-                    && (first.format.first..=first.format.last).contains(&horizon)
-                {
-                    self.cuts[at] = first.cut(node, shelf.layout.nodes);
-                }
-                let has_ties = until == clock
-                    && segments
-                        .last()
-                        .is_some_and(|it| epoch <= it.format.ties[1] && clock <= it.format.last);
-                let before = until.saturating_add((!has_ties).into());
-                Reach {
-                    segments,
-                    starts,
-                    ends,
-                    since,
-                    before,
-                    has_ties,
-                    is_all,
-                    ..Reach::default()
-                }
-            },
-        ));
+    fn find_links(&mut self, some: &Subset<BLOCK>, times: impl Fn(usize) -> (Time, Time)) {
+        let (clock, Self { stripes, slots, links, runs, is_all, .. }) = (self.when.clock, self);
+        let most = stripes.map_or(0, |_| some.members().len());
+        links.resize(most, (0, Bounds::none()));
+        runs.resize(1 + most, Run::NONE);
+        let Some(lists) = stripes else { return };
+        lists.prefetch_places(some.iter().map(|at| slots[at]));
+        let mut unsettled = false;
+        for ((link, run), at) in links.iter_mut().zip(&mut runs[1..]).zip(some.iter()) {
+            let ((live, node), (since, until)) = (lists.find(slots[at]), times(at));
+            let Stripe { starts, entries, .. } = &*live.stripe;
+            *link = (at, starts.bounds(starts.rank(node)).unwrap_or(Bounds::none()));
+            (run.array, run.times) = (&entries.array, [since, until.wrapping_add(1)]);
+            let is_settled = until < clock.min(live.tails.earliest());
+            (is_all[at % BLOCK], unsettled) = (is_settled, unsettled | !is_settled);
+        }
+        if unsettled {
+            links.iter_mut().filter(|it| !is_all[it.0]).for_each(|it| it.1 = Bounds::none());
+        }
     }
 
-    /// Adds up the runs' lengths, and begins the searches.
+    #[inline(never)]
+    fn find_segments(&mut self, some: &Subset<BLOCK>, times: impl Fn(usize) -> (Time, Time)) {
+        let When { epoch, clock, .. } = *self.when;
+        self.shelved.clear();
+        for at in some.iter() {
+            let (slot, (since, until)) = (self.slots[at], times(at));
+            let shelf = self.shelves.get(shelf_of(slot)).expect("it is sealed up to some time");
+            let (node, until) = (slot - shelf.first_slot, until.min(clock));
+            let shelf =
+                if self.newest_horizon.is_some() { shelf } else { shelf.as_of(since, until) };
+            let within = shelf.between(since, until);
+            let ([starts, ends], segments) =
+                (shelf.runs(node, within.clone()), &shelf.segments[within]);
+            let ([first, ..], [.., last], [_, ..]) = (segments, segments, ends) else { continue };
+            let has_horizon = |it: &Time| (first.format.first..=first.format.last).contains(it);
+            let cut = self.newest_horizon.filter(has_horizon);
+            let cut = cut.and_then(|_| first.cut(node, shelf.layout.nodes));
+            let has_ties =
+                until == clock && epoch <= last.format.ties[1] && clock <= last.format.last;
+            let (times, list) = ([since, until.saturating_add((!has_ties).into())], at as u16);
+            let outer = [0; 2];
+            self.shelved.push(Shelved { segments, starts, ends, times, has_ties, list, outer, cut });
+        }
+    }
+
+    /// Reads where the runs are that may need trimming.
+    #[inline(never)]
+    fn gather(&mut self) {
+        let Self { links, shelved, runs, .. } = self;
+        fetch_each(links, |it| [it.1.link, it.1.next]);
+        for (run, (_, bounds)) in runs[1..].iter_mut().zip(&*links) {
+            Range { start: run.start, end: run.end } = bounds.positions();
+        }
+        prefetch_all(&*shelved, |it, fetch| {
+            fetch.add(it.starts.first());
+            fetch.add(it.ends.last());
+            fetch.add(it.cut.map(|it| it.word));
+        });
+        let mut count = runs.len();
+        runs.resize(count + 2 * shelved.len(), Run::NONE);
+        for list in shelved {
+            let last = list.ends.len() - 1;
+            (runs[count], runs[count + 1]) = (list.run(0), list.run(last));
+            if let Some(cut) = list.cut
+                && let (expired, true) = cut.expired(list.times[0])
+            {
+                let run = &mut runs[count];
+                (run.start, run.times[0]) = (run.end.min(run.start + expired), Time::MIN);
+                list.cut = None;
+            }
+            list.outer = [count as u16, count as u16 + u16::from(last > 0)];
+            count += 1 + usize::from(last > 0);
+        }
+        runs.truncate(count);
+    }
+
+    /// Does what is left of the trimming: that of the runs on disk, that of ties, and leaving cuts.
+    #[inline(never)]
+    fn trim_by_pages(&mut self) -> Result<(), Damage> {
+        let Self { shelved, runs, .. } = self;
+        let mut cuttings = Cuttings::new(self.shelves, self.when, self.reader);
+        let is_on_disk = |run: &Run| !run.array.is_in_memory();
+        if runs[1 + self.links.len()..].iter().any(is_on_disk) {
+            for is_end in [false, true] {
+                for Shelved { segments, outer, .. } in &*shelved {
+                    let (at, segment) = match is_end {
+                        true => (usize::from(outer[1]), &segments[segments.len() - 1]),
+                        false => (usize::from(outer[0]), &segments[0]),
+                    };
+                    if is_on_disk(&runs[at]) && runs[at].may_exceed(is_end) {
+                        cuttings.add(segment, (at, &runs[at]), is_end);
+                    }
+                }
+            }
+            cuttings.finish(runs)?;
+        }
+        for list in shelved.iter().filter(|it| it.has_ties) {
+            let (at, last) = (usize::from(list.outer[1]), list.ends.len() - 1);
+            cuttings.add_ties(&list.segments[last], at, runs[at].end..list.run(last).end);
+        }
+        cuttings.finish(runs)?;
+        let unknown = shelved.iter().filter(|it| it.run(0).may_exceed(false) && it.cut.is_some());
+        let found = unknown.filter_map(|it| {
+            let Run { start, end, .. } = it.run(0);
+            Some((it.cut?, &it.segments[0], start..end, runs[usize::from(it.outer[0])].start))
+        });
+        match self.newest_horizon {
+            Some(_) => cuttings.leave_cuts(&Vec::from_iter(found)),
+            None => Ok(()),
+        }
+    }
+
+    /// Makes the reaches from the trimmed runs.
     #[inline(never)]
     fn add_up(&mut self) {
-        prefetch_all(&self.found, |reach, fetch| {
-            fetch.add_ends(reach.starts);
-            fetch.add(reach.ends.last());
-        });
-        prefetch_all(&self.cuts, |cut, fetch| fetch.add(cut.map(|it| it.word)));
-        let mut searched = [(); 2].map(|()| Subset::<BLOCK>::default());
-        self.sums.clear();
-        for (at, reach) in self.found.iter_mut().enumerate() {
-            let Reach { segments, starts, ends, since, before, .. } = *reach;
-            let Some(last) = ends.len().checked_sub(1) else { continue };
-            let mut sum = 0;
-            reach.sums = self.sums.len() as u32;
-            self.sums.extend(starts.iter().zip(ends).map(|(start, end)| {
-                sum += number(end) - number(start);
-                sum
-            }));
-            let (expired, is_known) =
-                self.cuts.get(at).copied().flatten().map_or((0, false), |it| it.expired(since));
-            reach.skipped = sum.min(expired * u64::from(is_known));
-            reach.len = sum - reach.skipped;
-            searched[0].add_if((since > segments[0].format.first) & !is_known, at);
-            searched[1].add_if(before <= segments[last].format.last, at);
+        let Self { found, pieces, runs, .. } = self;
+        let piece = |Run { array, start, .. }, segment, number| Piece { array, segment, number, shift: start.wrapping_sub(number) };
+        found.clear();
+        found.resize(self.slots.len(), Reach { first: 0, pieces: 1, len: 0 });
+        pieces.clear();
+        pieces.push(Piece::NONE);
+        let in_stripes = &runs[1..][..self.links.len()];
+        pieces.extend(in_stripes.iter().map(|&run| piece(run, None, 0)));
+        for (first, (link, run)) in (1..).zip(self.links.iter().zip(in_stripes)) {
+            found[link.0] = Reach { first, pieces: 1, len: run.len() };
         }
-        let most = self.found.iter().map(|it| it.ends.len()).max().unwrap_or(0);
-        self.halvings = most.next_power_of_two().ilog2();
-        self.cuttings.clear();
-        for (searched, is_end) in searched.iter().zip([false, true]) {
-            self.cuttings.extend(searched.iter().map(|at| {
-                let reach = &self.found[at];
-                let (run, time) =
-                    if is_end { (reach.ends.len() - 1, reach.before) } else { (0, reach.since) };
-                let segment = &reach.segments[run];
-                let bracket = Bracket::new(
-                    (segment.format.first, segment.format.last),
-                    reach.run(is_end),
-                    time,
-                );
-                Cutting { bracket, segment, bytes: &[], count: 0, is_end, reach: at as u16 }
-            }));
-        }
-    }
 
-    /// Takes the steps of all the searches in turn.
-    #[inline(never)]
-    fn search(&mut self) -> Result<(), Damage> {
-        let (mut open, mut on_disk) = <(Subset<{ 2 * BLOCK }>, Subset<{ 2 * BLOCK }>)>::default();
-        for (at, Cutting { bracket, segment, .. }) in self.cuttings.iter().enumerate() {
-            open.add_if(bracket.is_open() & segment.memory.is_some(), at);
-            on_disk.add_if(bracket.is_open() & segment.memory.is_none(), at);
+        let (mut count, mut most, mut reach_disk) = (pieces.len(), 1, false);
+        let room = self.shelved.iter().map(|it| it.ends.len() + 1).sum::<usize>();
+        pieces.resize(count + room, Piece::NONE);
+        for list in &self.shelved {
+            let (reach, first, mut len) = (&mut found[usize::from(list.list)], count, 0);
+            // Each piece is written, and kept only if it has entries.
+            let mut add = |run: Run<'a>, segment| {
+                pieces[count] = piece(run, segment, len);
+                (count, len) = (count + usize::from(run.len() > 0), len + run.len());
+                reach_disk |= !run.array.is_in_memory() & (run.len() > 0);
+            };
+            let (last, [head, tail]) = (list.ends.len() - 1, list.outer.map(|it| runs[usize::from(it)]));
+            add(head, Some(&list.segments[0]));
+            (1..last).for_each(|at| add(list.run(at), Some(&list.segments[at])));
+            let end = select_unpredictable(last > 0, tail.end, tail.start);
+            add(Run { end, ..tail }, Some(&list.segments[last]));
+            add(runs[reach.first as usize], None);
+            *reach = Reach { first: first as u32, pieces: (count - first) as u32, len };
+            most = most.max(count - first);
         }
-        while !open.is_empty() {
-            prefetch_all(open.iter(), |at, fetch| {
-                let Cutting { bracket, segment, bytes, count, .. } = &mut self.cuttings[at];
-                bracket.aim();
-                let (first, wanted) = bracket.window();
-                let (found, in_page) = segment.in_memory(first as u32).expect("it is in memory");
-                (*bytes, *count) = (found, wanted.min(in_page.into()) as u8);
-                let last =
-                    (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
-                [0, last / 2, last].into_iter().for_each(|at| fetch.add(found.get(at)));
-            });
-            open.retain(
-                #[inline(always)]
-                |at| {
-                    let Cutting { ref mut bracket, segment, bytes, count, .. } = self.cuttings[at];
-                    let (times, count) = (segment.format.times(bytes), count.into());
-                    bracket.narrow(
-                        bracket.window().0,
-                        count,
-                        times.count_earlier(count, bracket.time),
-                        |at| times.get(at),
-                    )
-                },
-            );
-        }
-        self.search_pages(on_disk)?;
-        if self.found.iter().any(|it| it.has_ties) { self.settle_ties() } else { Ok(()) }
-    }
-
-    /// Goes on from the first entries with the clock's time, to the first that the epoch lacks.
-    #[inline(never)]
-    fn settle_ties(&mut self) -> Result<(), Damage> {
-        let (mut open, clock) = (Subset::default(), self.when.clock);
-        for (at, Cutting { bracket, segment, reach, is_end, .. }) in
-            self.cuttings.iter_mut().enumerate()
-        {
-            let reach = &self.found[usize::from(*reach)];
-            if *is_end && reach.has_ties {
-                *bracket = Bracket::new(
-                    (clock, segment.format.last + 1),
-                    bracket.found()..reach.run(true).end,
-                    clock + 1,
-                );
-                open.add_if(bracket.is_open(), at);
-            }
-        }
-        self.search_pages(open)
-    }
-
-    /// Remembers where the searches found the window to begin. They have just read the entries on both sides.
-    #[inline(never)]
-    fn leave_cuts(&mut self) -> Result<(), Damage> {
-        let cut_of = |it: &Cutting| self.cuts[usize::from(it.reach)].filter(|_| !it.is_end);
-        let found = self.cuttings.iter().filter_map(|it| {
-            Some((
-                cut_of(it)?,
-                it.segment,
-                self.found[usize::from(it.reach)].run(false),
-                it.bracket.found(),
-            ))
-        });
-        let mut times = Vec::new();
-        for (_, segment, run, found) in found.clone() {
-            let format = &segment.format;
-            for (position, otherwise) in [(found.wrapping_sub(1), Time::MIN), (found, Time::MAX)] {
-                let (page, index) = format.place(position as u32);
-                let bytes = run.contains(&position).then(|| segment.in_memory(position as u32));
-                if bytes.is_some_and(|it| it.is_none()) {
-                    self.wanted.push(Wanted { segment, page, purpose: Some(times.len()) });
-                }
-                times.push((bytes.flatten().map_or(otherwise, |it| format.time(it.0)), index));
-            }
-        }
-        self.shelves.cache.read(&mut self.wanted, self.reader, |wanted, page| {
-            let Some((time, index)) = wanted.purpose.map(|at| &mut times[at]) else { return };
-            *time = wanted.segment.format.times(page).get((*index).into());
-        })?;
-        for ((cut, _, run, found), [before, after]) in found.zip(times.as_chunks().0) {
-            cut.set(found - run.start, (found > run.start).then_some(before.0), after.0);
-        }
-        Ok(())
-    }
-
-    /// Finishes some searches, with steps that look at a whole page.
-    #[inline(never)]
-    fn search_pages(&mut self, mut open: Subset<{ 2 * BLOCK }>) -> Result<(), Damage> {
-        while !open.is_empty() {
-            for at in open.iter() {
-                let cutting @ &mut Cutting { segment, reach, is_end, .. } = &mut self.cuttings[at];
-                let run = self.found[usize::from(reach)].run(is_end);
-                cutting.bracket.aim();
-                let (first, count) = cutting.bracket.window();
-                let inmost = if is_end { run.start } else { run.end - 1 };
-                let [page, inmost] =
-                    [first + count / 2, inmost].map(|it| segment.format.place(it as u32).0);
-                if let Some((bytes, _)) = segment.in_memory(page * segment.format.page_entries) {
-                    cutting.step(page, bytes, self.when);
-                    continue;
-                }
-                let other = if page.abs_diff(inmost) <= PAGES_AHEAD { inmost } else { page };
-                let wanted = |it| Wanted { segment, page: it, purpose: (it == page).then_some(at) };
-                self.wanted.extend((page.min(other)..=page.max(other)).map(wanted));
-            }
-            self.shelves.cache.read(&mut self.wanted, self.reader, |wanted, bytes| {
-                wanted.purpose.inspect(|&at| self.cuttings[at].step(wanted.page, bytes, self.when));
-            })?;
-            open.retain(|at| self.cuttings[at].bracket.is_open());
-        }
-        Ok(())
-    }
-}
-
-impl Cutting<'_> {
-    /// Takes a step with all that a page has of its range. A reach ends before any entry that the epoch lacks.
-    fn step(&mut self, page: u32, bytes: &[u8], when: &When) {
-        let (format, open) = (&self.segment.format, self.bracket.open());
-        let start = u64::from(page * format.page_entries);
-        let (first, end) =
-            (start.max(open.start), open.end.min(start + u64::from(format.page_entries)));
-        let edge = |at: u64| format.edge(&bytes[(first + at - start) as usize * format.stride()..]);
-        // The answer is often at the start, if that is where an earlier search has ended.
-        let (mut low, mut high, mut probe) = (0, end - first, 0);
-        while low < high {
-            let Edge { known_at, tied_until, .. } = edge(probe);
-            let is_earlier =
-                known_at < self.bracket.time && (tied_until < when.epoch || !self.is_end);
-            (low, high) = if is_earlier { (probe + 1, high) } else { (low, probe) };
-            probe = u64::midpoint(low, high);
-        }
-        self.bracket.narrow(first, end - first, low, |at| edge(at).known_at);
+        (self.halvings, self.reach_disk) = (most.next_power_of_two().ilog2(), reach_disk);
     }
 }

@@ -8,12 +8,12 @@ use std::ops::Range;
 use super::View;
 use super::ahead::WaitingEntries;
 use crate::lists::Lists;
-use crate::lists::entries::GLANCE;
 use crate::lists::list::{List, Place};
 use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::shelf::Shelves;
-use crate::lists::search::{Glance, Search};
+use crate::lists::search::{Search, take_steps};
 use crate::lists::tails::TailRecord;
+use crate::lists::trimming::{Run, trim};
 use crate::machine::{Subset, prefetch_all};
 use crate::nodes::When;
 use crate::state::ListsState;
@@ -76,8 +76,8 @@ pub(super) struct Spans<'a> {
     records: Vec<&'a TailRecord>,
     found: Vec<Span<'a>>,
     searches: Vec<Search<'a>>,
-    /// For each long list, those for both its ends.
-    glances: Vec<[Glance; 2]>,
+    /// Each list's entries in its stripe.
+    runs: Vec<Run<'a>>,
 }
 
 impl<'a> Spans<'a> {
@@ -90,7 +90,7 @@ impl<'a> Spans<'a> {
         window: Option<i64>,
     ) -> Result<Self, ReadError> {
         let until = if schema.timed.is_some() { until } else { &[] };
-        let (places, records, found, searches, glances) = Default::default();
+        let (places, records, found, searches, runs) = Default::default();
         let horizon = schema.horizon(view.when.epoch, view.when.clock);
         let spans = Self {
             view,
@@ -104,7 +104,7 @@ impl<'a> Spans<'a> {
             records,
             found,
             searches,
-            glances,
+            runs,
         };
         let has_expired = until.iter().any(|&until| spans.since(until) < horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
@@ -117,6 +117,10 @@ impl<'a> Spans<'a> {
 
     /// The same for any slots of the request, with their bounds.
     pub fn find_with(&mut self, slots: &[u32], until: &[Time]) -> &[Span<'a>] {
+        self.found.clear();
+        if slots.is_empty() {
+            return &[];
+        }
         self.find_lists(slots, until);
         if !until.is_empty() {
             self.cut_to_times(until);
@@ -155,7 +159,6 @@ impl<'a> Spans<'a> {
 
         // Most lists have not grown since the epoch. The others are set aside, and searched together.
         let (mut grown, mut long) = <(Subset<BLOCK>, Subset<BLOCK>)>::default();
-        found.clear();
         found.extend(places.iter().zip(&*records).enumerate().map(|(at, (place, record))| {
             let list = place.newest_with(record);
             grown.add_if(list.may_have_grown(epoch), at);
@@ -205,64 +208,24 @@ impl<'a> Spans<'a> {
         // No entry has the time `Time::MAX`, so it does no harm that adding one saturates.
         let window = self.window;
         let times = |at: usize| [since(until[at], window), until[at].saturating_add(1)];
-        let Self { found, searches, glances, .. } = self;
-        let (mut short, mut long) = <(Subset<BLOCK>, Subset<BLOCK>)>::default();
-        for (at, Span { list, .. }) in found.iter().enumerate() {
-            short.add_if((1..=GLANCE).contains(&list.in_stripe), at);
-            long.add_if(list.in_stripe > GLANCE, at);
-        }
-        let of = |at: usize| (&found[at].list.stripe.entries, found[at].list.positions());
-        prefetch_all(short.iter(), |at, fetch| {
-            let (entries, positions) = of(at);
-            Glance::prefetch(entries, positions, fetch);
-        });
-        let mut counts = [[0; 2]; BLOCK];
-        for at in short.iter() {
-            let ((entries, Range { start, end }), [since, before]) = (of(at), times(at));
-            counts[at] = [
-                entries.count_earlier((start, end - start), since),
-                entries.count_earlier((start, end - start), before),
-            ];
-        }
-
-        glances.clear();
-        prefetch_all(long.iter(), |at, fetch| {
-            let ((entries, positions), [since, before]) = (of(at), times(at));
-            let first = Glance::new(entries, positions.clone(), since, fetch);
-            glances.push([first, Glance::new(entries, positions, before, fetch)]);
-        });
-        let mut doubtful = Subset::<{ 2 * BLOCK }>::default();
-        for (number, (at, glances)) in long.iter().zip(&*glances).enumerate() {
-            let ((entries, positions), times) = (of(at), times(at));
-            for end in 0..2 {
-                let (count, is_certain) = glances[end].read(entries, positions.clone(), times[end]);
-                counts[at][end] = count;
-                doubtful.add_if(!is_certain, 2 * number + end);
-            }
-        }
-        let doubtful =
-            || doubtful.iter().map(|it| (usize::from(long.members()[it / 2]), it % 2, it / 2));
-        searches.clear();
-        searches.extend(doubtful().map(|(at, end, number)| {
-            let (entries, positions) = of(at);
-            glances[number][end].go_on(entries, positions, times(at)[end], counts[at][end])
+        let Self { found, searches, runs, .. } = self;
+        runs.clear();
+        runs.extend(found.iter().enumerate().map(|(at, Span { list, .. })| {
+            let Range { start, end } = list.positions();
+            Run { array: &list.stripe.entries.array, start, end, times: times(at) }
         }));
-        take_steps(searches);
-        for ((at, end, _), search) in doubtful().zip(&*searches) {
-            counts[at][end] = search.found() - found[at].list.start;
-        }
-
+        trim(runs, searches);
         let mut in_tails = Subset::<BLOCK>::default();
-        for (at, Span { list, .. }) in found.iter().enumerate() {
-            in_tails.add_if((counts[at][1] == list.in_stripe) & (list.len > list.in_stripe), at);
+        for (at, (Span { list, first, len, .. }, run)) in found.iter_mut().zip(&*runs).enumerate() {
+            (*first, *len) = (run.start - list.start, run.len());
+            in_tails.add_if((*first + *len == list.in_stripe) & (list.len > list.in_stripe), at);
         }
         prefetch_all(in_tails.iter(), |at, fetch| fetch.add(found[at].list.tail.entry_word(0)));
         for at in in_tails.iter() {
-            counts[at] =
-                [0, 1].map(|it| found[at].list.count_in_tail_too(counts[at][it], times(at)[it]));
-        }
-        for (span, &[start, end]) in found.iter_mut().zip(&counts) {
-            (span.first, span.len) = (start.min(end), end.saturating_sub(start));
+            let (Span { list, first, len, .. }, [since, before]) = (&mut found[at], times(at));
+            let end = list.count_in_tail_too(list.in_stripe, before);
+            *first = list.count_in_tail_too(*first, since).min(end);
+            *len = end - *first;
         }
     }
 
@@ -310,18 +273,4 @@ impl<'a> Spans<'a> {
 #[inline(always)]
 fn since(until: Time, window: Option<i64>) -> Time {
     window.map_or(Time::MIN, |window| until.saturating_sub(window))
-}
-
-/// Takes the steps of some searches in turn, until none has any left.
-#[inline(always)]
-pub(super) fn take_steps(searches: &mut [Search]) {
-    let mut open = Subset::<{ 2 * BLOCK }>::default();
-    searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.bracket.is_open(), at));
-    while !open.is_empty() {
-        prefetch_all(open.iter(), |at, fetch| searches[at].aim(fetch));
-        open.retain(
-            #[inline(always)]
-            |at| searches[at].read(),
-        );
-    }
 }

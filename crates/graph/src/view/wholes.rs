@@ -1,15 +1,14 @@
-//! Finds the lists of a relation that has [sealed](crate::lists::sealed) entries.
+//! Finds the lists of a relation that has [sealed](crate::lists::sealed) entries, or of any for a read of the past.
 //!
-//! Each list then has two parts. [`Runs`] finds the sealed one, and [`Spans`] the rest, which it looks at only if the
-//! read's times reach that far.
-
-use std::hint::select_unpredictable;
+//! Each list then has two parts. [`Runs`] finds the one that times alone decide, and [`Spans`] the rest, which it looks at
+//! only if the read's times reach that far.
 
 use super::View;
 use super::ahead::WaitingEntries;
 use super::runs::Runs;
 use super::spans::{BLOCK, Spans};
 use crate::lists::sealed::segment::Reader;
+use crate::machine::Subset;
 use crate::state::ListsState;
 use crate::{Damage, ReadError, Time};
 
@@ -50,8 +49,9 @@ impl<'a> Wholes<'a> {
         let reader =
             if until.iter().all(|&it| it >= lately) { Reader::Newest } else { Reader::Past };
         let newest_horizon = until.is_empty().then(|| view.state.horizon_of(lists));
-        let (runs, (unsealed, found)) =
-            (Runs::new(&lists.shelves, &view.when, reader, newest_horizon), Default::default());
+        let stripes = Some(&*lists.lists).filter(|_| !until.is_empty());
+        let runs = Runs::new((&lists.shelves, stripes), &view.when, reader, newest_horizon);
+        let (unsealed, found) = Default::default();
         Ok(Self { lists, waiting, until, runs, spans, unsealed, found })
     }
 
@@ -65,23 +65,24 @@ impl<'a> Wholes<'a> {
     pub fn find(&mut self, first: usize, slots: &[u32]) -> Result<(), Damage> {
         let Self { runs, spans, found, unsealed: (unsealed, bounds), .. } = self;
         let until = self.until.get(first..).unwrap_or_default();
-        runs.find(slots, |at| {
-            until.get(at).map_or((spans.horizon, Time::MAX), |&it| (spans.since(it), it))
-        })?;
+        match until.get(..slots.len()) {
+            Some(until) => runs.find(slots, |at| (spans.since(until[at]), until[at]))?,
+            None => runs.find(slots, |_| (spans.horizon, Time::MAX))?,
+        }
 
-        let (mut count, waits_after) = (0, self.waiting.map_or(Time::MAX, |it| it.clock));
-        unsealed.resize(BLOCK, 0);
-        bounds.resize(BLOCK, 0);
         found.clear();
-        found.extend(slots.iter().zip(&runs.found).enumerate().map(|(at, (&slot, reach))| {
-            (unsealed[count], bounds[count]) = (slot, until.get(at).copied().unwrap_or(Time::MAX));
-            let has_span = (bounds[count] > waits_after) | !reach.is_all;
-            let span = select_unpredictable(has_span, count, usize::MAX);
-            count += usize::from(has_span);
-            Whole { len: reach.len, span }
-        }));
-        let spans = spans.find_with(&unsealed[..count], &bounds[..count.min(until.len())]);
-        found.iter_mut().for_each(|it| it.len += spans.get(it.span).map_or(0, |span| span.len));
+        found.extend(runs.found.iter().map(|it| Whole { len: it.len, span: usize::MAX }));
+        let waits_after = self.waiting.map_or(Time::MAX, |it| it.clock);
+        let further = Subset::<BLOCK>::below(slots.len(), |at| {
+            !runs.is_all[at] | (until.get(at).copied().unwrap_or(Time::MAX) > waits_after)
+        });
+        unsealed.clear();
+        unsealed.extend(further.iter().map(|at| slots[at]));
+        bounds.clear();
+        bounds.extend(further.iter().filter_map(|at| until.get(at)));
+        for (number, (at, span)) in further.iter().zip(spans.find_with(unsealed, bounds)).enumerate() {
+            found[at] = Whole { len: found[at].len + span.len, span: number };
+        }
         Ok(())
     }
 }

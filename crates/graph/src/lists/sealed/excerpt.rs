@@ -58,7 +58,7 @@ impl Excerpt {
         parts(shelf, times).fold([0; 2], |[all, new], (at, wanted)| {
             let (from, at) = source(shelf, at, &wanted);
             let segment = &from.segments[at];
-            let is_shared = segment.memory.is_some() && segment.times() == wanted;
+            let is_shared = segment.memory().is_some() && segment.times() == wanted;
             let bytes = segment.bytes_within(&wanted);
             [all + bytes + column, new + column + if is_shared { 0 } else { bytes }]
         })
@@ -91,7 +91,7 @@ fn part(
 ) -> Result<(Segment, Vec<u32>), StoreError> {
     let (segment, ends) = (&from.segments[at], (1..=nodes).map(|node| from.start(node, at)));
     if segment.times() == *wanted {
-        let memory = segment.memory.clone().map_or_else(|| segment.stored.load(), Ok)?;
+        let memory = segment.memory().cloned().map_or_else(|| segment.stored.load(), Ok)?;
         return Ok((segment.trimmed(wanted, memory), [0].into_iter().chain(ends).collect()));
     }
     let (format, mut starts, mut scan) = (&segment.format, vec![0], Scan::checked(segment)?);

@@ -5,10 +5,13 @@
 //! much earlier its own time is, its epoch if it is tied, its id and its attributes. So a pick costs one cache miss or one read. Each of the
 //! first four takes as few bytes as the segment's largest needs, and the first two at least a word together.
 
+use std::sync::Arc;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::layout::SegmentLayout;
-use crate::lists::entries::PackedTimes;
+use crate::disk::loaded::Loaded;
+use crate::lists::array::{EntryArray, PackedTimes, Packing};
 use crate::lists::weights::Column;
 use crate::{EdgeData, Epoch, Handle, PAGE_BYTES, Schema, Time};
 
@@ -161,8 +164,30 @@ impl Format {
             bytes: &bytes[end - WORD_BYTES..],
             stride: self.stride(),
             shift,
-            earliest: self.origin,
+            origin: self.origin,
         }
+    }
+
+    /// The entries of a segment, given its `memory` if it has any.
+    pub(super) fn array(&self, memory: Option<&Arc<Loaded>>) -> EntryArray {
+        let Some(memory) = memory else { return EntryArray::on_disk((self.first, self.last)) };
+        let [time, delay, tie, data] = self.offsets;
+        let packing = Packing {
+            stride: self.stride(),
+            value_stride: self.stride(),
+            page_entries: self.page_entries.into(),
+            gap: (self.page_bytes - self.page_entries * self.stride) as usize,
+            reciprocal: self.reciprocal,
+            neighbor_mask: self.masks[0],
+            time_word: delay - WORD_BYTES as u8,
+            time_shift: 8 * u32::from(WORD_BYTES as u8 + time - delay),
+            origin: self.origin,
+            // Without delays, that word could lie in a cache line that nothing else needs.
+            delay_word: if tie > delay { delay } else { 0 },
+            delay_mask: self.masks[2],
+            first_value: data,
+        };
+        EntryArray::new(memory, memory, packing, (self.first, self.last))
     }
 
     /// The weights in some pages, if they are at this `offset` in an entry's data.
@@ -176,13 +201,12 @@ impl Format {
     /// The entry with which `bytes` begin. They must go on to the end of its page.
     #[inline(always)]
     pub fn edge<'a>(&self, bytes: &'a [u8]) -> Edge<'a> {
-        let packed = Packed { bytes, format: self };
         let data = &bytes[self.offsets[3].into()..self.stride()];
         let tie = word(bytes, self.offsets[2].into()) & self.masks[3];
         Edge {
-            neighbor: packed.neighbor(),
-            known_at: packed.known_at(),
-            delay: packed.delay(),
+            neighbor: Handle(word(bytes, 0) & self.masks[0]),
+            known_at: self.time(bytes),
+            delay: word(bytes, self.offsets[1].into()) & self.masks[2],
             tied_until: Epoch(if tie == 0 { 0 } else { self.ties[0].0.saturating_add(tie) }),
             data,
         }
@@ -207,42 +231,6 @@ impl Format {
             bytes[at..][..WORD_BYTES].copy_from_slice(&number.to_le_bytes());
         }
         bytes[data..self.stride()].copy_from_slice(edge.data);
-    }
-}
-
-/// An entry of a segment that is in memory. Making one does not read it, so it can be prefetched first.
-#[derive(Clone, Copy)]
-pub(crate) struct Packed<'a> {
-    /// The segment's bytes from the entry on, with their padding.
-    pub bytes: &'a [u8],
-    pub format: &'a Format,
-}
-
-impl<'a> Packed<'a> {
-    #[inline(always)]
-    pub fn neighbor(&self) -> Handle {
-        Handle(word(self.bytes, 0) & self.format.masks[0])
-    }
-
-    #[inline(always)]
-    pub fn known_at(&self) -> Time {
-        self.format.time(self.bytes)
-    }
-
-    #[inline(always)]
-    pub fn own_time(&self) -> Time {
-        self.known_at().wrapping_sub_unsigned(self.delay())
-    }
-
-    /// The bytes from its id and attributes on.
-    #[inline(always)]
-    pub fn data(&self) -> &'a [u8] {
-        &self.bytes[self.format.offsets[3].into()..]
-    }
-
-    #[inline(always)]
-    fn delay(&self) -> u64 {
-        word(self.bytes, self.format.offsets[1].into()) & self.format.masks[2]
     }
 }
 

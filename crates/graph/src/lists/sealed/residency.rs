@@ -87,12 +87,12 @@ pub(crate) fn room_for(bytes: u64) -> u64 {
 pub(crate) fn choose(claims: &mut Vec<Claim>, limit: u64) {
     let all_fit = claims.iter().map(Claim::bytes).sum::<u64>() <= limit;
     claims.sort_by_cached_key(|Claim { segment, busy_for, heat }| {
-        let heat = heat * if segment.memory.is_some() { INERTIA } else { 1.0 };
+        let heat = heat * if segment.memory().is_some() { INERTIA } else { 1.0 };
         std::cmp::Reverse((*busy_for == Some(Reader::Newest), heat.to_bits(), segment.format.last))
     });
     let (spare, mut taken) = (limit / SPARE_SHARE, 0);
     claims.retain(|claim| {
-        let room = match claim.segment.memory {
+        let room = match claim.segment.memory() {
             _ if all_fit => limit,
             Some(_) => limit - spare,
             None if claim.busy_for.is_some() => limit - 2 * spare,

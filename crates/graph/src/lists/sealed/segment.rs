@@ -15,6 +15,7 @@ use super::tally::Tally;
 use crate::disk::folder::{FileEntry, Kind};
 use crate::disk::loaded::Loaded;
 use crate::disk::scattered::{self, ScatteredFile};
+use crate::lists::array::EntryArray;
 use crate::lists::count::EntryCount;
 use crate::lists::cuts::{Cut, Ticks};
 use crate::lists::weights::{Sum, sums_bytes};
@@ -38,7 +39,9 @@ pub(crate) enum Reader {
 pub(crate) struct Segment {
     pub format: Format,
     /// All of its file if that is in memory, or in an [excerpt](super::excerpt) its entries of fewer times.
-    pub memory: Option<Arc<Loaded>>,
+    memory: Option<Arc<Loaded>>,
+    /// The same, for searches and picks.
+    pub array: EntryArray,
     pub stored: Arc<Stored>,
     ticks: Ticks,
 }
@@ -102,7 +105,16 @@ impl Segment {
             heat: Mutex::default(),
         };
         let ticks = Ticks::new(format.last.saturating_sub(format.first), format.last);
-        Ok(Self { format, memory: None, stored: Arc::new(stored), ticks })
+        Ok(Self { format, memory: None, array: format.array(None), stored: Arc::new(stored), ticks })
+    }
+
+    #[inline(always)]
+    pub fn memory(&self) -> Option<&Arc<Loaded>> {
+        self.memory.as_ref()
+    }
+
+    pub fn set_memory(&mut self, memory: Option<Arc<Loaded>>) {
+        (self.array, self.memory) = (self.format.array(memory.as_ref()), memory);
     }
 
     /// If it is in memory, its bytes from the entry at a position on, and how many entries that page has from there.
@@ -148,8 +160,9 @@ impl Segment {
 
     /// The segment whose `memory` has just its entries with some of its times.
     pub(super) fn trimmed(&self, times: &Range<Time>, memory: Arc<Loaded>) -> Self {
-        let mut trimmed = Self { memory: Some(memory), ..self.clone() };
+        let mut trimmed = self.clone();
         (trimmed.format.first, trimmed.format.last) = (times.start, times.end - 1);
+        trimmed.set_memory(Some(memory));
         trimmed
     }
 

@@ -159,14 +159,14 @@ impl Shelf {
     pub fn keep_memory_of(&mut self, other: &Self) {
         for segment in &mut self.segments {
             let same = other.segments.iter().find(|it| it.stored.id == segment.stored.id);
-            same.inspect(|it| segment.memory.clone_from(&it.memory));
+            same.inspect(|it| segment.set_memory(it.memory().cloned()));
         }
         self.excerpts = other.excerpts.iter().filter_map(|it| it.carried(other, self)).collect();
     }
 
     /// All that it has in memory.
     pub fn in_memory(&self) -> impl Iterator<Item = &Arc<Loaded>> {
-        let whole = self.segments.iter().flat_map(|it| &it.memory);
+        let whole = self.segments.iter().flat_map(Segment::memory);
         self.resident().chain(whole).chain(self.in_excerpts())
     }
 
@@ -181,7 +181,7 @@ impl Shelf {
     }
 
     fn own_memory(&self) -> impl Iterator<Item = &Arc<Loaded>> {
-        self.segments.iter().flat_map(|it| &it.memory).chain([&self.index])
+        self.segments.iter().flat_map(Segment::memory).chain([&self.index])
     }
 }
 
@@ -190,6 +190,8 @@ impl Shelf {
 pub(crate) struct Shelves {
     /// By number. One that has never been sealed is `None`, or beyond the end.
     all: Arc<[Option<Arc<Shelf>>]>,
+    /// The time before which each is sealed, and then [`Time::MIN`].
+    throughs: Arc<[Time]>,
     pub cache: Arc<PageCache>,
     /// No sealed entry is earlier.
     pub earliest: Time,
@@ -217,7 +219,9 @@ impl Shelves {
             let entries = it.layout.segments.iter().map(|it| it.count.entries);
             (it.layout.number, it.layout.through, entries.sum::<u64>()).hash(&mut hasher);
         });
+        let throughs = all.iter().map(|it| it.as_ref().map_or(Time::MIN, |it| it.layout.through));
         Self {
+            throughs: throughs.chain([Time::MIN]).collect(),
             edition: Edition(hasher.finish()),
             earliest: firsts.min().unwrap_or(Time::MAX),
             resident_bytes: resident.map(|it| it.bytes().len() as u64).sum(),
@@ -235,7 +239,7 @@ impl Shelves {
     pub fn without_memory(self) -> Self {
         self.with(self.iter().map(|shelf| {
             let mut shelf = Shelf::clone(shelf);
-            shelf.segments.iter_mut().for_each(|it| it.memory = None);
+            shelf.segments.iter_mut().for_each(|it| it.set_memory(None));
             shelf.excerpts.clear();
             shelf
         }))
@@ -258,7 +262,7 @@ impl Shelves {
     /// The time before which a slot's entries are sealed.
     #[inline(always)]
     pub fn through(&self, slot: u32) -> Time {
-        self.get(shelf_of(slot)).map_or(Time::MIN, |it| it.layout.through)
+        self.throughs[(shelf_of(slot) as usize).min(self.all.len())]
     }
 
     /// If the stripe with these files and `slots` may have copies of sealed entries, a bound on how many.

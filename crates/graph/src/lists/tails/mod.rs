@@ -210,8 +210,14 @@ impl Tails {
     /// As [`Tails::record`], but it gives that of an empty tail if all entries are later than a time.
     #[inline(always)]
     pub fn record_until(&self, list: Bounds, until: Time) -> &TailRecord {
-        let number = select_unpredictable(until < self.earliest.load(Acquire), 0, list.tail());
+        let number = select_unpredictable(until < self.earliest(), 0, list.tail());
         self.records.group(number).unwrap_or(&NO_RECORD)
+    }
+
+    /// In a graph with times, no entry is earlier than this.
+    #[inline(always)]
+    pub fn earliest(&self) -> Time {
+        self.earliest.load(Acquire)
     }
 
     /// A list's tail, as it is now.

@@ -14,7 +14,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::bitmap::{Bitmap, BitmapWriter};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
-use crate::machine::Prefetcher;
 use crate::rows::version::Location;
 use crate::{Damage, StoreError, Time};
 
@@ -119,22 +118,6 @@ impl Span {
     pub fn rank(&self, slots: &Bitmap, slot: u32) -> u32 {
         let word = slot as usize / 64;
         self.shortcuts.ranks[word] + (slots.words()[word] & ((1 << (slot % 64)) - 1)).count_ones()
-    }
-
-    #[inline(always)]
-    pub fn prefetch_rank<'a>(
-        &'a self,
-        slots: &'a Bitmap,
-        slot: u32,
-        fetch: &mut Prefetcher<'_, 'a>,
-    ) {
-        fetch.add(slots.words().get(slot as usize / 64));
-        fetch.add(self.shortcuts.ranks.get(slot as usize / 64));
-    }
-
-    #[inline(always)]
-    pub fn prefetch_versions<'a>(&'a self, rank: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(self.shortcuts.strides.get(rank as usize / Stride::NODES));
     }
 
     /// The versions of the node that has this rank among the span's.

@@ -4,9 +4,10 @@
 //! for each of 64 consecutive steps. So one cache miss finds a node's next version within two months of days.
 
 use std::hint::select_unpredictable;
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 
 use super::bitmap::{Bitmap, bits, transpose};
 use super::span::Span;
@@ -18,8 +19,8 @@ use crate::{Epoch, Manifest, Time, mix};
 
 const PLANE_STEPS: usize = 64;
 
-/// The word of a slot that a plane lacks.
-static NO_STEPS: AtomicU64 = AtomicU64::new(0);
+/// Stands for a plane after the last.
+static NO_STEPS: LazyLock<Words> = LazyLock::new(Words::default);
 
 #[derive(Default)]
 struct Plane {
@@ -230,32 +231,27 @@ impl Sealed {
     /// none, the step is no less than the number of steps.
     #[inline(always)]
     pub fn find<const N: usize>(&self, slots: &[u32], times: &[Time]) -> [[u32; N]; 2] {
-        let (mut steps, mut keys, mut open) = ([0; N], [0; N], Subset::<N>::default());
+        let (mut steps, mut keys) = ([0; N], [0; N]);
+        let search_from = |time| {
+            let from = self.after(time);
+            let plane = self.planes.get(from / PLANE_STEPS).map_or(&*NO_STEPS, |it| &it.words);
+            (time, plane, from as u32 / 64 * 64, u64::MAX << (from % 64))
+        };
         // The nodes of one subgraph follow each other, and have the same time.
-        let (mut words, mut last) = ([&NO_STEPS; N], None::<(Time, _, _)>);
-        let all = steps.iter_mut().zip(&mut words).zip(slots.iter().zip(times));
-        for ((step, word), (&slot, &time)) in all {
-            let (_, from, plane) = match last {
-                Some(same @ (before, ..)) if before == time => same,
-                _ => {
-                    let from = self.after(time);
-                    *last.insert((
-                        time,
-                        from,
-                        self.planes.get(from / PLANE_STEPS).map(|it| &it.words),
-                    ))
-                }
-            };
-            *step = from as u32;
-            *word = plane.and_then(|it: &Words| it.word(slot.into())).unwrap_or(&NO_STEPS);
+        let mut last = search_from(times.first().copied().unwrap_or(0));
+        for (step, (&slot, &time)) in steps.iter_mut().zip(slots.iter().zip(times)) {
+            if time != last.0 {
+                last = search_from(time);
+            }
+            let (_, plane, first, later) = last;
+            *step = first + (plane.get(slot.into()) & later).trailing_zeros();
         }
         keys[..slots.len()].copy_from_slice(slots);
-        let words = &words[..slots.len()];
-        prefetch_all(words, |&word, fetch| fetch.add(Some(word)));
-        for (at, (step, word)) in steps.iter_mut().zip(words).enumerate() {
-            open.add_if(self.advance(step, word.load(Acquire)), at);
+        if self.planes.len() > 1 {
+            let goes_on = |&step: &u32| (step % 64 == 0) & ((step as usize) < self.len());
+            let open = Subset::select(&steps[..slots.len()], goes_on);
+            self.find_steps(slots, &mut steps, open);
         }
-        self.find_steps(slots, &mut steps, open);
         if self.has_spans {
             self.find_in_spans((slots, times), &mut steps, &mut keys);
         }
@@ -270,33 +266,32 @@ impl Sealed {
         steps: &mut [u32; N],
         keys: &mut [u32; N],
     ) {
-        let (mut open, mut sought) = (Subset::<N>::default(), Vec::with_capacity(slots.len()));
         let is_span = |step: u32| self.is_span.get(step as usize) == Some(&true);
-        (0..slots.len()).for_each(|at| open.add_if(is_span(steps[at]), at));
+        let mut open = Subset::<N>::select(&steps[..slots.len()], |&step| is_span(step));
+        let (mut sought, mut versions) = (Vec::with_capacity(open.members().len()), [(0, 0); N]);
         while !open.is_empty() {
             sought.clear();
             sought.extend(open.iter().map(|at| {
                 let step = &*self.steps[steps[at] as usize];
-                (at, &step.slots, step.span.as_ref().expect("it is a span"), 0..0)
+                let span = step.span.as_ref().expect("it is a span");
+                (span, span.rank(&step.slots, slots[at]))
             }));
-            prefetch_all(&sought, |&(at, all, span, _), fetch| {
-                span.prefetch_rank(all, slots[at], fetch)
-            });
-            prefetch_all(&sought, |&(at, all, span, _), fetch| {
-                keys[at] = span.rank(all, slots[at]);
-                span.prefetch_versions(keys[at], fetch);
-            });
-            prefetch_all(&mut sought, |(at, _, span, versions), fetch| {
-                *versions = span.versions(keys[*at]);
-                fetch.add(span.home(versions.start));
-            });
-            let mut further = Subset::<N>::default();
-            for &(at, _, span, ref versions) in &sought {
-                let later = span.after(versions.clone(), times[at]);
-                steps[at] += u32::from(later.is_empty());
-                keys[at] = select_unpredictable(later.is_empty(), slots[at], later.start);
-                further.add_if(later.is_empty() & ((steps[at] as usize) < self.len()), at);
+            for (&(span, rank), own) in sought.iter().zip(&mut versions) {
+                let Range { start, end } = span.versions(rank);
+                *own = (start, end);
             }
+            prefetch_all(sought.iter().zip(&versions), |(it, own), fetch| fetch.add(it.0.home(own.0)));
+            let (mut further, mut each) = (open.clone(), sought.iter().zip(&versions));
+            further.retain(
+                #[inline(always)]
+                |at| {
+                    let (&(span, _), &(start, end)) = each.next().expect("each is sought");
+                    let later = span.after(start..end, times[at]);
+                    steps[at] += u32::from(later.is_empty());
+                    keys[at] = select_unpredictable(later.is_empty(), slots[at], later.start);
+                    later.is_empty() & ((steps[at] as usize) < self.len())
+                },
+            );
             open = further.clone();
             self.find_steps(slots, steps, further);
             open.retain(|at| is_span(steps[at]));

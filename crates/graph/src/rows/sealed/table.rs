@@ -47,11 +47,13 @@ impl<'a> Near<'a> {
         fetch.add_ends(self.0);
     }
 
-    /// The frame of a key's row, if it is here. This does not branch on where it is.
+    /// The frame of a key's row, if it is here and the read need not make it hotter. This does not branch on where it is.
     #[inline(always)]
-    pub fn get(self, key: u32) -> Option<Frame> {
+    pub fn get(self, key: u32, is_counted: bool) -> Option<Frame> {
         let entries = self.0.iter().rev().map(|entry| entry.load(Acquire));
-        frame_of(entries.fold(0, |found, it| select_unpredictable(key_of(it) == key, it, found)))
+        let found = entries.fold(0, |found, it| select_unpredictable(key_of(it) == key, it, found));
+        let heat = if is_counted { HOTTEST } else { 0 };
+        frame_of(select_unpredictable(found & heat == heat, found, 0))
     }
 }
 

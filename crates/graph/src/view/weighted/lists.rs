@@ -9,6 +9,7 @@ use foldhash::quality::FixedState;
 use super::pieces::{Pieces, Source};
 use crate::lists::list::List;
 use crate::lists::sealed::layout::shelf_of;
+use crate::lists::stripe::Stripe;
 use crate::lists::weights::{Units, units};
 use crate::removed::holes::Holes;
 use crate::removed::weighed::HoleWeights;
@@ -65,7 +66,12 @@ impl<'a> Lists<'a> {
         if are_sealed {
             wholes.find(first, slots)?;
             for (at, whole) in wholes.found.iter().enumerate() {
-                wholes.runs.ranges(at).for_each(|(segment, run)| pieces.add_run(segment, run));
+                for (segment, run) in wholes.runs.ranges(at) {
+                    match segment {
+                        Some(segment) => pieces.add_run(segment, run),
+                        None => add_in_stripe(pieces, wholes.runs.stripe(at), run),
+                    }
+                }
                 wholes.spans.found().get(whole.span).inspect(|span| add_span(pieces, span, wholes));
                 pieces.end_list();
             }
@@ -158,16 +164,21 @@ fn add_span<'a>(pieces: &mut Pieces<'a>, span: &Span<'a>, wholes: &Wholes) {
 #[inline(always)]
 fn add_stored<'a>(pieces: &mut Pieces<'a>, list: &List<'a>, Range { start, end }: Range<u64>) {
     let within = |from: u64, to: u64| [start, end].map(|it| it.max(from).min(to) - from);
-    let ([start, end], (column, sums)) =
-        (within(0, list.in_stripe), list.stripe.weights(pieces.offset));
-    pieces.add(Source::Memory(column, sums), list.start + start..list.start + end);
+    let [start, end] = within(0, list.in_stripe);
+    add_in_stripe(pieces, list.stripe, list.start + start..list.start + end);
     let [start, end] = within(list.in_stripe, list.len);
     pieces.add(Source::Tail(list.tail), start..end);
 }
 
+#[inline(always)]
+fn add_in_stripe<'a>(pieces: &mut Pieces<'a>, stripe: &'a Stripe, positions: Range<u64>) {
+    let (column, sums) = stripe.entries.weights(pieces.offset);
+    pieces.add(Source::Memory(column, sums), positions);
+}
+
 fn weight_at(list: &List, position: u64, offset: usize) -> Units {
     match position.checked_sub(list.in_stripe) {
-        None => list.stripe.weights(offset).0.get(list.start + position),
+        None => list.stripe.entries.weights(offset).0.get(list.start + position),
         Some(at) => list.tail.sum_before(at + 1) - list.tail.sum_before(at),
     }
 }

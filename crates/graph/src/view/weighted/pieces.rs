@@ -250,7 +250,7 @@ impl<'a> Pieces<'a> {
     /// The same, by a run of a segment.
     #[inline(always)]
     pub fn add_run(&mut self, segment: &'a Segment, positions: Range<u64>) {
-        let source = segment.memory.as_ref().map_or(Source::Disk(segment), |it| {
+        let source = segment.memory().map_or(Source::Disk(segment), |it| {
             Source::Memory(segment.format.weights(it.padded(), self.offset), it.sums())
         });
         self.add(source, positions);

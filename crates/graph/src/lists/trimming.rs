@@ -1,0 +1,107 @@
+//! Cuts many runs of entries down to their times at once.
+//!
+//! Most runs are short. All the cache lines of such a run are fetched, which serves both its ends and then its picks, and
+//! it is bisected in a fixed number of steps. Only the ends of a long run need a [search](super::search).
+
+use std::hint::select_unpredictable;
+
+use super::array::{EntryArray, NO_ENTRIES};
+use super::search::{Search, take_steps};
+use crate::Time;
+use crate::machine::{LINE_BYTES, Subset, prefetch_all};
+
+/// The most runs that are trimmed at once.
+pub(crate) const MOST_RUNS: usize = 1024;
+/// A run is *tiny* if so many steps bisect it, and so many lines hold it wherever it begins. The same for a *short* one.
+const TINY: (u32, usize) = (3, 3);
+const SHORT: (u32, usize) = (5, 9);
+/// At most this many lines are fetched together, so that they stay in the first cache.
+const FETCHED_LINES: usize = 512;
+
+/// Consecutive entries of one list in one array.
+#[derive(Clone, Copy)]
+pub(crate) struct Run<'a> {
+    pub array: &'a EntryArray,
+    /// Their positions.
+    pub start: u64,
+    pub end: u64,
+    /// The earliest time that is wanted, and the time before which those end.
+    pub times: [Time; 2],
+}
+
+impl Run<'_> {
+    pub const NONE: Self = Self { array: &NO_ENTRIES, start: 0, end: 0, times: [0; 2] };
+
+    #[inline(always)]
+    pub fn len(&self) -> u64 {
+        self.end - self.start
+    }
+
+    /// Whether it may have entries that are too early, or with `is_end` too late.
+    #[inline(always)]
+    pub fn may_exceed(&self, is_end: bool) -> bool {
+        let (earliest, latest) = self.array.times;
+        if is_end { self.times[1] <= latest } else { self.times[0] > earliest }
+    }
+
+    /// Moves its start to a position, or with `is_end` its end. The start must be moved first.
+    #[inline(always)]
+    pub fn cut(&mut self, is_end: bool, position: u64) {
+        self.start = select_unpredictable(is_end, self.start, position);
+        self.end = select_unpredictable(is_end, position.max(self.start), self.end);
+    }
+}
+
+/// Leaves in each run that is in memory only the entries with its times. `searches` is room for the work.
+#[inline(never)]
+pub(crate) fn trim<'a>(runs: &mut [Run<'a>], searches: &mut Vec<Search<'a>>) {
+    let mut offsets = [0; MOST_RUNS];
+    let [_, tiny, short, long] = Subset::<MOST_RUNS>::sort(runs.len(), |at| {
+        let (run @ Run { array, .. }, len) = (&runs[at], runs[at].len());
+        let (bytes, (offset, in_page)) = (len as usize * array.packing.stride, array.place(run.start));
+        offsets[at] = offset;
+        let exceeds = |(steps, lines): (u32, usize)| {
+            usize::from((len > in_page.min(1 << steps)) | (bytes > (lines - 1) * LINE_BYTES))
+        };
+        let is_doubtful = (bytes > 0) & (run.may_exceed(false) | run.may_exceed(true));
+        select_unpredictable(is_doubtful, 1 + exceeds(TINY) + exceeds(SHORT), 0)
+    });
+    bisect::<{ TINY.0 }, { TINY.1 }>(runs, &offsets, &tiny);
+    bisect::<{ SHORT.0 }, { SHORT.1 }>(runs, &offsets, &short);
+
+    searches.clear();
+    let ends = [false, true].map(|is_end| {
+        let mut own = long.clone();
+        own.retain(|at| runs[at].may_exceed(is_end));
+        searches.extend(own.iter().map(|at| {
+            let Run { array, start, end, times } = runs[at];
+            Search::new(array, start..end, times[usize::from(is_end)])
+        }));
+        (own, is_end)
+    });
+    take_steps(searches);
+    let mut found = searches.iter().map(Search::found);
+    for (own, is_end) in &ends {
+        own.iter().zip(&mut found).for_each(|(at, found)| runs[at].cut(*is_end, found));
+    }
+}
+
+/// Trims `some` runs, which begin at these `offsets`. Each lies in one page and in so many `LINES`.
+#[inline(never)]
+fn bisect<const STEPS: u32, const LINES: usize>(
+    runs: &mut [Run],
+    offsets: &[usize; MOST_RUNS],
+    some: &Subset<MOST_RUNS>,
+) {
+    for group in some.members().chunks(FETCHED_LINES / LINES) {
+        let group = group.iter().map(|&at| usize::from(at) % MOST_RUNS);
+        prefetch_all(group.clone(), |at, fetch| {
+            fetch.add_lines::<LINES>(runs[at].array.bytes_of(offsets[at], runs[at].len()));
+        });
+        for at in group {
+            let run = &mut runs[at];
+            let kept = run.array.between::<STEPS>((offsets[at], run.len()), run.times);
+            (run.start, run.end) = (run.start + kept.start, run.start + kept.end.max(kept.start));
+        }
+    }
+}
