@@ -92,5 +92,3 @@ pub use shoal_types::*;
 pub use time::ahead::NewEntries;
 pub use time::waitlist::Wait;
 pub use view::{Draw, ErasedPlace, Rows, Subgraphs, Trail, View};
-/// TEMP
-pub use shoal_memory::VARIANT;

@@ -27,6 +27,6 @@ pub use copy::{fence as publish_rows, prefetch, prefetch_far};
 pub use limits::{Memory, memory_bytes};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use matrix::Matrix;
-pub use prefetcher::{Prefetcher, VARIANT, fetch_each, prefetch_all};
+pub use prefetcher::{Prefetcher, fetch_each, prefetch_all};
 pub use segment::Segment;
 pub use subset::Subset;

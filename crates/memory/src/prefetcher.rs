@@ -16,7 +16,7 @@ const BURST: usize = 256;
 /// The most lines that can be asked for at once.
 const MOST_LINES: usize = 16;
 /// The processor drops prefetches when too many are waiting. So the loop also reads each line, this
-/// many lines after prefetching it, and that keeps it from running further ahead.
+/// many lines after prefetching it. That keeps it from running further ahead, and fetches what was dropped all the same.
 const IN_FLIGHT: usize = 32;
 
 /// Collects the values, alive for `'a`, whose cache lines [`prefetch_all`] is to fetch.
@@ -74,8 +74,7 @@ impl<'a> Prefetcher<'_, 'a> {
     }
 }
 
-/// Calls `ask` with each item, and returns once the lines that it asked for are in the cache, or for
-/// the last few, on their way.
+/// Calls `ask` with each item, and returns once the lines that it asked for are in the cache.
 ///
 /// Give it a few hundred items at a time, so that their lines are still there when they are used.
 #[inline(always)]
@@ -99,9 +98,6 @@ unsafe fn fetch(addresses: &[*const u8]) {
     unsafe { fetch_by(addresses, |&address| [address]) }
 }
 
-/// TEMP
-pub static VARIANT: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-
 /// As [`prefetch_all`], for items from which `values` takes only an instruction or two.
 #[inline(always)]
 pub fn fetch_each<'a, T, V: 'a, const N: usize>(items: &[T], values: impl Fn(&T) -> [&'a V; N]) {
@@ -116,13 +112,11 @@ pub fn fetch_each<'a, T, V: 'a, const N: usize>(items: &[T], values: impl Fn(&T)
 unsafe fn fetch_by<T, const N: usize>(items: &[T], addresses: impl Fn(&T) -> [*const u8; N]) {
     // SAFETY: the caller's promise.
     let wait = |item| addresses(item).into_iter().for_each(|it| unsafe { touch(it) });
-    let variant = VARIANT.load(std::sync::atomic::Ordering::Relaxed) / 10 % 10;
-    if variant == 2 { return items.iter().for_each(wait); }
-    let (first, later) = items.split_at(items.len().min(if variant == 3 { 16 } else { IN_FLIGHT }));
+    let (first, later) = items.split_at(items.len().min(IN_FLIGHT));
     first.iter().for_each(|item| prefetch(addresses(item)[0]));
     for (item, later) in items.iter().zip(later) {
         prefetch(addresses(later)[0]);
         wait(item);
     }
-    if variant != 0 { items[later.len()..].iter().for_each(wait); }
+    items[later.len()..].iter().for_each(wait);
 }

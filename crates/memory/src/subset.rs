@@ -68,7 +68,7 @@ impl<const N: usize> Subset<N> {
         Self::divide(self.members().iter().map(|&number| (number, test(number.into()))))
     }
 
-    /// Sorts the numbers below `end` into `K` classes.
+    /// Sorts the numbers below `end` into `K` classes. Those of a further class are left out.
     #[inline(always)]
     pub fn sort<const K: usize>(end: usize, mut class: impl FnMut(usize) -> usize) -> [Self; K] {
         assert!(end <= N);
@@ -112,5 +112,24 @@ impl<const N: usize> Subset<N> {
     #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = usize> + Clone {
         self.members[..self.len].iter().map(|&number| number.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_way_of_making_one_agrees_with_a_filter() {
+        for (end, divisor) in [(0, 1), (7, 2), (16, 1), (16, 3), (16, 99)] {
+            let class = |at: usize| (at + 1) % divisor;
+            let wanted = |own| Vec::from_iter((0..end).filter(|&at| class(at) == own));
+            let numbers = |subset: &Subset<16>| Vec::from_iter(subset.iter());
+            assert_eq!(numbers(&Subset::below(end, |at| class(at) == 0)), wanted(0));
+            assert_eq!(Subset::sort(end, class).each_ref().map(numbers), [wanted(0), wanted(1)]);
+            let [zeros, mut rest] = Subset::below(end, |_| true).split(|at| class(at) == 0);
+            rest.retain(|at| class(at) == 1);
+            assert_eq!([&zeros, &rest].map(numbers), [wanted(0), wanted(1)]);
+        }
     }
 }

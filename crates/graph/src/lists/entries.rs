@@ -175,17 +175,26 @@ impl Entries {
         (self.latest.is_none() && self.stride() == width).then(|| &self.memory.bytes()[bytes])
     }
 
+    /// Entries with these neighbors and times, and with so many attributes, which are made from the times.
     #[cfg(test)]
-    pub(crate) fn of(entries: &[(u64, Time)], width: usize) -> Self {
-        let bytes = entries.iter().flat_map(|it| it.0.to_le_bytes().into_iter().take(width));
-        let fill = |memory: &mut [u8]| memory.iter_mut().zip(bytes).for_each(|(to, it)| *to = it);
-        let neighbors = Loaded::filled(entries.len() * width, fill).unwrap();
+    pub(crate) fn of(entries: &[(u64, Time)], width: usize, attr_dim: u32) -> Self {
+        let column = |bytes: Vec<u8>| {
+            Loaded::filled(bytes.len(), |it| it[..bytes.len()].copy_from_slice(&bytes)).unwrap()
+        };
+        let neighbors = entries.iter().flat_map(|it| it.0.to_le_bytes().into_iter().take(width));
         let times = entries.iter().flat_map(|it| it.1.to_le_bytes());
-        let fill = |memory: &mut [u8]| memory.iter_mut().zip(times).for_each(|(to, it)| *to = it);
-        let times = Loaded::filled(entries.len() * WORD_BYTES, fill).unwrap();
-        let none = || Ok(Loaded::filled(0, |_| ()).unwrap());
-        let schema = Schema::plain(crate::GraphId(1), 1, 0, crate::Dtype::Float32);
-        Self::new((neighbors, width), times, none, (&schema, "".as_ref())).unwrap()
+        let values = entries.iter().flat_map(|it| tests::values_of(it.1, attr_dim));
+        let mut schema = Schema::plain(crate::GraphId(1), 1, 0, crate::Dtype::Float32);
+        schema.timed = Some(crate::Timed::default());
+        let schema = schema.with_edge_data(attr_dim, false);
+        let (neighbors, values) = (column(neighbors.collect()), column(values.collect()));
+        Self::new(
+            (neighbors, width),
+            column(times.collect()),
+            || Ok(values),
+            (&schema, "".as_ref()),
+        )
+        .unwrap()
     }
 }
 
@@ -195,17 +204,26 @@ mod tests {
 
     use super::*;
 
+    pub fn values_of(time: Time, attr_dim: u32) -> impl Iterator<Item = u8> {
+        (!time).to_le_bytes().into_iter().cycle().take(4 * attr_dim as usize)
+    }
+
     proptest! {
         #[test]
         fn entries_come_back_at_any_width_and_any_range_of_times(
             entries in prop::collection::vec(any::<(u64, Time)>(), 0..40),
             width in 1..=8usize,
             shift in 0..64,
+            attr_dim in 0..7u32,
         ) {
             let narrowed = |&(neighbor, time): &(u64, Time)| (neighbor >> (64 - 8 * width), time >> shift);
             let entries = Vec::from_iter(entries.iter().map(narrowed));
-            let packed = Entries::of(&entries, width);
-            let read = (0..entries.len() as u64).map(|at| packed.at(at));
+            let (packed, all) = (Entries::of(&entries, width, attr_dim), 0..entries.len() as u64);
+            let values = Vec::from_iter(entries.iter().flat_map(|it| values_of(it.1, attr_dim)));
+            prop_assert_eq!(&Vec::from_iter(packed.all_values(all.clone())).concat(), &values);
+            prop_assert_eq!(&Vec::from_iter(all.clone().map(|at| packed.values(at))).concat(), &values);
+            prop_assert!(packed.is_intact() && packed.count() == all.end);
+            let read = all.map(|at| packed.at(at));
             prop_assert_eq!(Vec::from_iter(read.map(|it| (it.neighbor().0, it.time()))), entries);
         }
     }

@@ -247,7 +247,7 @@ mod tests {
 
     /// The answer, and how many steps it took.
     fn search(times: &[Time], time: Time) -> (u64, u32) {
-        let entries = Entries::of(&Vec::from_iter(times.iter().map(|&time| (0, time))), 4);
+        let entries = Entries::of(&Vec::from_iter(times.iter().map(|&time| (0, time))), 4, 0);
         let mut search = Search::new(&entries.array, 0..times.len() as u64, time);
         let mut other = Search::near_start(&entries.array, 0..times.len() as u64, time);
         while search.step() | other.step() {}

@@ -144,7 +144,8 @@ impl Stripe {
             + all_data
             + past.bytes()
             + late.bytes();
-        let entries = Entries::new((neighbors, width), times, || load(Kind::EdgeData), (schema, dir))?;
+        let entries =
+            Entries::new((neighbors, width), times, || load(Kind::EdgeData), (schema, dir))?;
         let (window, latest) =
             (schema.timed.and_then(|it| it.window), entries.latest.unwrap_or(layout.horizon));
         let ticks = window.map(|window| Ticks::new(window, latest));

@@ -56,15 +56,16 @@ impl Run<'_> {
 #[inline(never)]
 pub(crate) fn trim<'a>(runs: &mut [Run<'a>], searches: &mut Vec<Search<'a>>) {
     let mut offsets = [0; MOST_RUNS];
-    let [_, tiny, short, long] = Subset::<MOST_RUNS>::sort(runs.len(), |at| {
+    let [tiny, short, long] = Subset::<MOST_RUNS>::sort(runs.len(), |at| {
         let (run @ Run { array, .. }, len) = (&runs[at], runs[at].len());
-        let (bytes, (offset, in_page)) = (len as usize * array.packing.stride, array.place(run.start));
+        let (bytes, (offset, in_page)) =
+            (len as usize * array.packing.stride, array.place(run.start));
         offsets[at] = offset;
         let exceeds = |(steps, lines): (u32, usize)| {
             usize::from((len > in_page.min(1 << steps)) | (bytes > (lines - 1) * LINE_BYTES))
         };
         let is_doubtful = (bytes > 0) & (run.may_exceed(false) | run.may_exceed(true));
-        select_unpredictable(is_doubtful, 1 + exceeds(TINY) + exceeds(SHORT), 0)
+        select_unpredictable(is_doubtful, exceeds(TINY) + exceeds(SHORT), usize::MAX)
     });
     bisect::<{ TINY.0 }, { TINY.1 }>(runs, &offsets, &tiny);
     bisect::<{ SHORT.0 }, { SHORT.1 }>(runs, &offsets, &short);
@@ -102,6 +103,67 @@ fn bisect<const STEPS: u32, const LINES: usize>(
             let run = &mut runs[at];
             let kept = run.array.between::<STEPS>((offsets[at], run.len()), run.times);
             (run.start, run.end) = (run.start + kept.start, run.start + kept.end.max(kept.start));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::disk::loaded::Loaded;
+    use crate::lists::array::Packing;
+
+    /// An array of entries that are `stride` bytes wide and end with their times, in pages of so many.
+    fn array_of(times: &[Time], stride: usize, page_entries: u64) -> EntryArray {
+        let span = (*times.iter().min().unwrap(), *times.iter().max().unwrap());
+        let packing = Packing {
+            stride,
+            page_entries,
+            gap: 11,
+            reciprocal: u64::MAX / page_entries + 1,
+            time_word: 1,
+            origin: span.0,
+            ..Packing::plain(1)
+        };
+        let offset = |at: usize| at * stride + at / page_entries as usize * packing.gap;
+        let memory = Loaded::filled(offset(times.len()), |bytes| {
+            bytes.fill(0xff);
+            for (at, time) in times.iter().enumerate() {
+                bytes[offset(at) + 1..][..8].copy_from_slice(&time.abs_diff(span.0).to_le_bytes());
+            }
+        });
+        let memory = Arc::new(memory.unwrap());
+        EntryArray::new(&memory, &memory, packing, span)
+    }
+
+    proptest! {
+        #[test]
+        fn it_leaves_what_a_filter_would(
+            lists in vec((prop_oneof![vec(any::<Time>(), 0..10), vec(any::<Time>(), 0..90)], any::<[Time; 2]>()), 1..20),
+            shift in prop_oneof![0..64, 58..64],
+            stride in prop_oneof![9..18usize, 9..80usize],
+            page_entries in prop_oneof![8..40u64, Just(1 << 20)],
+        ) {
+            let (mut all, mut expected, mut bounds) = (vec![0], Vec::new(), Vec::new());
+            for (own, times) in lists {
+                let (mut own, times) = (Vec::from_iter(own.iter().map(|it| it >> shift)), times.map(|it| it >> (shift - 1).max(0)));
+                own.sort_unstable();
+                let (start, end) = (all.len() as u64, (all.len() + own.len()) as u64);
+                let kept = (start..).zip(&own).filter(|it| (times[0]..times[1]).contains(it.1));
+                expected.push(Vec::from_iter(kept.map(|it| it.0)));
+                bounds.push((start, end, times));
+                all.extend(own);
+            }
+            let array = &array_of(&all, stride, page_entries);
+            let mut runs = Vec::from_iter(bounds.iter().map(|&(start, end, times)| Run { array, start, end, times }));
+            trim(&mut runs, &mut Vec::new());
+            prop_assert!(runs.iter().all(|it| it.start <= it.end));
+            prop_assert_eq!(Vec::from_iter(runs.iter().map(|it| Vec::from_iter(it.start..it.end))), expected);
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A row costs at least two cache misses in a chain: its node's entry in the index of row versions (its *head*), and then
 //! the row itself. So a few thousand rows are found first, in short loops whose misses overlap. Usually the head leads
 //! straight to a row in memory, but as of a time that may take a [search](super::search). The reader then gets the rows in
-//! turn. Their beginnings are prefetched in bursts, and it prefetches the rest of a later row with each.
+//! turn. With each line that it reads, it prefetches that line of a later row.
 //!
 //! The rows on disk are read a few hundred at a time, as the reader reaches them, so that it needs little memory. On a slow
 //! disk a few readers at a time get more, for a [plan](super::plan) that needs fewer reads.
@@ -23,21 +23,17 @@ use super::sealed::Near;
 use super::search::{BLOCK, Division};
 use super::version::{Location, Stamp, Version};
 use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
-use crate::machine::{LINE_BYTES, LaterRow, Subset, prefetch, prefetch_all};
+use crate::machine::{LaterRow, Subset, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError, Time};
 
-/// The beginnings of this many rows are prefetched in one loop, which lets their misses of the TLB overlap.
-const BURST: usize = 64;
-const BURST_ROW_BYTES: usize = 256;
-/// The reader prefetches the rest of a row this many rows before it gets that.
-const AHEAD: usize = 8;
+/// The reader prefetches a row this many rows before it gets that, unless those have more than the second number of bytes.
+const AHEAD: (usize, usize) = (32, 32 << 10);
 /// The most rows that are found at a time, and the most bytes that they may have.
 const MAX_ROWS: usize = 4096;
 const MAX_BYTES: usize = 4 << 20;
 /// The most bytes of rows that are read from disk at a time, unless one row is larger.
 const FETCH_BYTES: usize = 256 << 10;
 
-fn ahead() -> usize { [8, 16, 32, 0][crate::VARIANT.load(std::sync::atomic::Ordering::Relaxed) as usize % 10] }
 /// The most memory that it takes to gather this many rows, if they all come from disk.
 pub(crate) fn gathering_bytes(rows: usize, row_bytes: usize) -> usize {
     /// What is kept about each row that has been found.
@@ -59,8 +55,7 @@ pub(crate) struct Gathered<'a> {
     lease: Option<&'a Lease>,
     /// A row that is missing here is the next one in `fetched`.
     found: Vec<(NodeId, Option<&'a [u8]>)>,
-    /// Where the next burst of prefetches is due, and how many rows have been handed over.
-    prefetched: usize,
+    /// How many rows have been handed over.
     next: usize,
     misses: Vec<Miss>,
     /// How many of the misses have been read from disk.
@@ -113,7 +108,7 @@ impl<'a> Gathered<'a> {
     pub fn clear(&mut self) {
         self.found.clear();
         self.misses.clear();
-        (self.prefetched, self.next, self.next_miss, self.window) = (0, 0, 0, 0..0);
+        (self.next, self.next_miss, self.window) = (0, 0, 0..0);
     }
 
     /// Finds the rows of these slots, once it has been cleared: the newest, or those as of a time for each.
@@ -125,11 +120,14 @@ impl<'a> Gathered<'a> {
     ) -> Result<(), ReadError> {
         self.lease = Some(lease);
         self.found.reserve(slots.len());
+        let (heads, division) = &mut Default::default();
         for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
             let first_miss = self.misses.len();
             let outcome = match as_of {
-                Some(times) => self.find_as_of(lease, slots, &times[first..][..slots.len()]),
-                None => self.find_newest(lease, slots),
+                Some(times) => {
+                    self.find_as_of(lease, slots, &times[first..][..slots.len()], (heads, division))
+                }
+                None => self.find_newest(lease, slots, heads),
             };
             outcome.map_err(|error| error.after(first)).inspect_err(|_| self.clear())?;
             self.misses[first_miss..].sort_unstable_by_key(|miss| miss.at);
@@ -163,15 +161,15 @@ impl<'a> Gathered<'a> {
     ) -> Result<(), Damage> {
         let (end, cell_bytes) =
             (self.next + count, self.lease.map_or(0, |it| it.store.shape.cell_bytes));
-        let ahead = ahead();
+        let ahead = (AHEAD.1 / cell_bytes.max(1)).clamp(1, AHEAD.0);
+        if self.next == 0 {
+            self.prefetch_first(ahead);
+        }
         while self.next < end {
             if self.first_unread() == Some(self.next) {
                 self.fetch(self.lease.expect("only a lease finds rows on disk"))?;
             }
-            if self.next == self.prefetched {
-                self.prefetch_burst();
-            }
-            let some = self.next..self.first_unread().unwrap_or(end).min(end).min(self.prefetched);
+            let some = self.next..self.first_unread().unwrap_or(end).min(end);
             self.next = some.end;
             for at in some {
                 let (id, row) = self.found[at];
@@ -179,21 +177,20 @@ impl<'a> Gathered<'a> {
                     self.next_fetched += cell_bytes;
                     &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
                 });
-                let later = self.found.get(at + ahead).and_then(|it| it.1);
-                each(id, row, LaterRow::new(row, later.unwrap_or(row)));
+                let later = self.found.get(at + ahead).and_then(|it| it.1).unwrap_or(row);
+                // It may reach into one more cache line than the present row.
+                prefetch(later.as_ptr_range().end.wrapping_sub(1));
+                each(id, row, LaterRow::new(row, later));
             }
         }
         Ok(())
     }
 
-    /// Prefetches the beginnings of the next few rows.
+    /// Prefetches the beginnings of the first few rows, which the reader cannot.
     #[inline(never)]
-    fn prefetch_burst(&mut self) {
-        let (variant, ahead) = (crate::VARIANT.load(std::sync::atomic::Ordering::Relaxed) % 10, ahead());
-        let first = if self.next == 0 { 0 } else { self.next + ahead };
-        self.prefetched = if variant < 3 { usize::MAX } else { self.next + BURST };
-        let rows = &self.found[first.min(self.found.len())..self.found.len().min(if variant < 3 { ahead } else { self.prefetched + ahead })];
-        prefetch_all(rows, |it, fetch| fetch.add_lines::<5>(it.1.unwrap_or_default()));
+    fn prefetch_first(&self, count: usize) {
+        let rows = self.found.iter().take(count).filter_map(|it| it.1);
+        prefetch_all(rows, |row, fetch| fetch.add_lines::<5>(row));
     }
 
     /// The index of the first row that is known to be on disk and has not been read.
@@ -204,12 +201,19 @@ impl<'a> Gathered<'a> {
 
     /// Finds the newest rows of one more block, and notes those that are only on disk.
     #[inline(never)]
-    fn find_newest(&mut self, lease: &'a Lease, slots: &[u32]) -> Result<(), ReadError> {
+    fn find_newest(
+        &mut self,
+        lease: &'a Lease,
+        slots: &[u32],
+        heads: &mut Heads<'a, BLOCK>,
+    ) -> Result<(), ReadError> {
         let (store, first) = (&*lease.store, self.found.len());
         store.heat.count_reads(slots.iter().map(|&slot| store.index.place(slot)));
-        let Heads::<BLOCK> { heads, frames } = &store.index.heads(slots, lease.epoch, false);
+        store.index.read_heads(slots, (lease.epoch, false), heads);
+        let Heads { heads, frames } = heads;
         let frames = &frames[..slots.len()];
-        self.found.extend(heads.iter().zip(frames).map(|(it, &frame)| (it.id(), lease.row_if(frame))));
+        self.found
+            .extend(heads.iter().zip(frames).map(|(it, &frame)| (it.id(), lease.row_if(frame))));
         self.search(lease, (first, slots), None, &Subset::select(frames, Option::is_none))
     }
 
@@ -220,11 +224,13 @@ impl<'a> Gathered<'a> {
         lease: &'a Lease,
         slots: &[u32],
         times: &[Time],
+        (heads, division): (&mut Heads<'a, BLOCK>, &mut Division),
     ) -> Result<(), ReadError> {
         let (Self { found, misses, .. }, store, sealed) =
             (&mut *self, &*lease.store, lease.sealed());
         let (first, is_counted) = (found.len(), store.past.is_short());
-        let Division { steps, keys } = &lease.divide(slots, times)?;
+        lease.divide(slots, times, division)?;
+        let Division { steps, keys } = &*division;
         let (steps, count) = (&steps[..slots.len()], sealed.len() as u32);
         let in_steps = Subset::<BLOCK>::select(steps, |&step| step < count);
         if !in_steps.is_empty() {
@@ -232,7 +238,8 @@ impl<'a> Gathered<'a> {
         }
         let unsealed = slots.iter().zip(steps).filter(|it| *it.1 >= count);
         store.heat.count_reads(unsealed.map(|it| store.index.place(*it.0)));
-        let Heads::<BLOCK> { heads, frames } = &mut store.index.heads(slots, lease.epoch, true);
+        store.index.read_heads(slots, (lease.epoch, true), heads);
+        let Heads { heads, frames } = heads;
 
         let (tables, mut homes) = (&sealed.tables[..], [Near::none(); BLOCK]);
         prefetch_all(homes.iter_mut().zip(in_steps.iter()), |(home, at), fetch| {

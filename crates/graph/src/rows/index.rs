@@ -18,7 +18,7 @@ use super::homes::{BLOCK_SLOTS, Homes};
 use super::places::{PLACE_BYTES, Places};
 use super::resting::Resting;
 use super::version::{Stamp, Version};
-use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
+use crate::machine::{Frame, Prefetcher, Words, fetch_each, prefetch_all};
 use crate::{Epoch, NodeId};
 
 /// A head has room for epochs below this. A row that is written later is found through its history.
@@ -68,6 +68,12 @@ impl<'a> Head<'a> {
 pub(super) struct Heads<'a, const N: usize> {
     pub heads: [Head<'a>; N],
     pub frames: [Option<Frame>; N],
+}
+
+impl<const N: usize> Default for Heads<'_, N> {
+    fn default() -> Self {
+        Self { heads: [Head::none(); N], frames: [None; N] }
+    }
 }
 
 /// One node's versions, oldest first.
@@ -352,13 +358,13 @@ impl Index {
     /// Reads the heads of up to `N` slots. Each gives its node's newest row if that is in memory and was written by `epoch`.
     /// With `must_be_only`, the index must also have no other version of the node.
     #[inline(always)]
-    pub fn heads<const N: usize>(
-        &self,
+    pub fn read_heads<'a, const N: usize>(
+        &'a self,
         slots: &[u32],
-        epoch: Epoch,
-        must_be_only: bool,
-    ) -> Heads<'_, N> {
-        let (mut heads, mut words, mut frames) = ([Head::none(); N], [0; N], [None; N]);
+        (epoch, must_be_only): (Epoch, bool),
+        Heads { heads, frames }: &mut Heads<'a, N>,
+    ) {
+        let heads = &mut heads[..slots.len()];
         let head_at = |home: u64| self.heads.group(home).map_or(Head::none(), Head);
         if self.homes().is_some_and(|it| it.are_direct(slots)) {
             let head = |&slot: &u32| head_at(u64::from(slot) + u64::from(BLOCK_SLOTS));
@@ -367,16 +373,14 @@ impl Index {
             self.homes.prefetch(slots);
             heads.iter_mut().zip(slots).for_each(|(own, &slot)| *own = head_at(self.home(slot)));
         }
-        // This loop does nothing else, so that its cache misses overlap.
-        for (word, head) in words.iter_mut().zip(&heads[..slots.len()]) {
-            *word = head.0[1].load(Acquire);
-        }
-        let (latest, flags) = (epoch.0.min(HEAD_EPOCHS - 1), if must_be_only { IS_ONLY } else { 0 });
-        for (frame, &word) in frames.iter_mut().zip(&words[..slots.len()]) {
+        fetch_each(heads, |head| [head.0]);
+        let (latest, flags) =
+            (epoch.0.min(HEAD_EPOCHS - 1), if must_be_only { IS_ONLY } else { 0 });
+        for (frame, head) in frames.iter_mut().zip(heads) {
+            let word = head.0[1].load(Acquire);
             let is_wanted = (word >> EPOCH_SHIFT <= latest) & (word & flags == flags);
             *frame = frame_of(select_unpredictable(is_wanted, word, 0));
         }
-        Heads { heads, frames }
     }
 
     /// Prefetches what [`Index::history`] reads.

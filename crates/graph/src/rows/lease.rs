@@ -66,7 +66,9 @@ impl Lease {
     pub(super) fn either_row<'a>(&'a self) -> impl Fn(bool, Option<Frame>) -> Option<&'a [u8]> {
         let (past, present) = (&self.store.past.arena.frames, &self.store.arena.frames);
         // SAFETY: as in those two.
-        move |is_sealed, frame| unsafe { select_unpredictable(is_sealed, past, present).get_if(frame) }
+        move |is_sealed, frame| unsafe {
+            select_unpredictable(is_sealed, past, present).get_if(frame)
+        }
     }
 
     /// The row in a frame, which the caller must have found in a table of [`Lease::sealed`].

@@ -441,8 +441,7 @@ impl RowStore {
     /// all counts when that is due.
     fn cold_heat(&self) -> u8 {
         let (nodes, slots) = self.sample_slots();
-        let resident =
-            slots.filter(|&slot| self.index.has_newest_in_memory(slot));
+        let resident = slots.filter(|&slot| self.index.has_newest_in_memory(slot));
         let mut heats: Vec<_> = resident.map(|slot| self.heat.of(self.index.place(slot))).collect();
         heats.sort_unstable();
         let cutoff = heats.get(heats.len() * 2 / SLACK as usize).copied().unwrap_or(0);

@@ -23,12 +23,23 @@ pub(super) struct Division {
     pub keys: [u32; BLOCK],
 }
 
+impl Default for Division {
+    fn default() -> Self {
+        Self { steps: [0; BLOCK], keys: [0; BLOCK] }
+    }
+}
+
 impl Lease {
     /// Says which rows of up to [`BLOCK`] slots are sealed.
     #[inline(always)]
-    pub(super) fn divide(&self, slots: &[u32], times: &[Time]) -> Result<Division, ReadError> {
+    pub(super) fn divide(
+        &self,
+        slots: &[u32],
+        times: &[Time],
+        Division { steps, keys }: &mut Division,
+    ) -> Result<(), ReadError> {
         let sealed = self.sealed();
-        let [mut steps, keys] = sealed.find(slots, times);
+        sealed.find((slots, times), steps, keys);
         if !sealed.is_all_certain(times, self.epoch)
             && let Some(step) = self.store.step()
         {
@@ -42,7 +53,7 @@ impl Lease {
                 }
             })?;
         }
-        Ok(Division { steps, keys })
+        Ok(())
     }
 
     /// Appends, for each slot, the range of times that have the same row as its time. No range begins before
@@ -59,7 +70,8 @@ impl Lease {
         for (first, (slots, times)) in
             (0..).step_by(BLOCK).zip(slots.chunks(BLOCK).zip(times.chunks(BLOCK)))
         {
-            let found = self.divide(slots, times).map_err(|error| error.after(first))?;
+            let found = &mut Division::default();
+            self.divide(slots, times, found).map_err(|error| error.after(first))?;
             let (start, sealed) = (ranges.len(), self.sealed());
             ranges.resize(start + slots.len(), Time::MIN..=Time::MAX);
             let [in_steps, unsealed] =
@@ -70,19 +82,15 @@ impl Lease {
                 let from = from.filter(|&from| from > least).unwrap_or_else(|| created(slots[at]));
                 ranges[start + at] = from.max(least)..=sealed.steps[step].end_of(key) - 1;
             }
-            let searched = self.search_some(
-                slots,
-                Some(times),
-                &unsealed,
-                |at, version, (history, place)| {
+            let searched =
+                self.search_some(slots, Some(times), &unsealed, |at, version, (history, place)| {
                     let next = (place + 1 < history.len()).then(|| history.get(place + 1));
                     let next = next.filter(|next| next.stamp.epoch() <= self.epoch);
                     if let Some(step) = &row_step {
                         let (from, last) = step.range(&version, next.as_ref()).into_inner();
                         ranges[start + at] = from.max(least)..=last;
                     }
-                },
-            );
+                });
             searched.map_err(|error| error.after(first))?;
         }
         Ok(())

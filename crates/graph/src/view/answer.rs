@@ -199,7 +199,9 @@ impl WholePicks<'_, '_> {
         let counted = Subset::<READ_TOGETHER>::select(picks, |it| it.list() % COUNTED == 0);
         for pick in counted.iter().map(|at| picks[at]) {
             if let Some(segment) = self.wholes.runs.piece(pick).segment {
-                segment.stored.count_reads(self.wholes.runs.reader, COUNTED.min(lists - pick.list()));
+                segment
+                    .stored
+                    .count_reads(self.wholes.runs.reader, COUNTED.min(lists - pick.list()));
             }
         }
     }
@@ -221,7 +223,8 @@ impl WholePicks<'_, '_> {
     #[inline(never)]
     fn take_unsealed(&mut self, block: &[Whole], next: usize, picks: &[Pick]) {
         let Wholes { runs, spans, waiting, .. } = self.wholes;
-        let some = Subset::<READ_TOGETHER>::select(picks, |it| it.entry() >= runs.found[it.list()].len);
+        let some =
+            Subset::<READ_TOGETHER>::select(picks, |it| it.entry() >= runs.found[it.list()].len);
         let own = &mut [Pick::default(); READ_TOGETHER][..some.members().len()];
         for (own, pick) in own.iter_mut().zip(some.iter().map(|at| picks[at])) {
             *own = Pick::new(block[pick.list()].span, pick.entry() - runs.found[pick.list()].len);

@@ -148,9 +148,12 @@ impl View {
 
     /// Returns a function that does what [`View::created_at`] does, and is quicker for these few hundred slots.
     #[inline(always)]
-    fn creations(&self, slots: &[u32]) -> impl Fn(u32) -> Time + use<'_> {
+    fn creations<S: IntoIterator<Item = u32>>(
+        &self,
+        slots: S,
+    ) -> impl Fn(u32) -> Time + use<'_, S> {
         let (stored, least) = (&self.nodes().slots.created, self.least_unborn());
-        prefetch_all(slots, |&slot, fetch| fetch.add(stored.word(slot)));
+        prefetch_all(slots, |slot, fetch| fetch.add(stored.word(slot)));
         move |slot| if slot < least { stored.get(slot) } else { self.created_at(slot) }
     }
 
@@ -279,7 +282,7 @@ impl View {
         }
         self.with_any_slots(nodes, |slots| {
             for slots in slots.chunks(spans::BLOCK) {
-                let created = self.creations(slots);
+                let created = self.creations(slots.iter().copied());
                 times.extend(slots.iter().map(|&slot| created(slot)));
             }
             Ok(())

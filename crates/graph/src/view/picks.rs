@@ -129,7 +129,9 @@ impl<'a> Located<'a> {
         if are_inline(schema) {
             edges.extend_values(entries.iter().map(|it| &it.values()[..]), schema);
         } else {
-            prefetch_all(values, |values, fetch| fetch.add_lines::<2>(values.get(..data_bytes(schema)).unwrap_or_default()));
+            prefetch_all(values, |values, fetch| {
+                fetch.add_lines::<2>(values.get(..data_bytes(schema)).unwrap_or_default())
+            });
             edges.extend_values(values.iter().copied(), schema);
         }
     }

@@ -5,8 +5,9 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::View;
+use super::spans::BLOCK;
 use super::waiting::WaitingRows;
-use crate::machine::LaterRow;
+use crate::machine::{LaterRow, Subset};
 use crate::rows::{Gathered, Lease, Unstored, gathering_bytes};
 use crate::time::waitlist::{Item, Wait};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
@@ -194,10 +195,14 @@ impl View {
     /// The indices of the slots whose nodes were created after their times.
     fn unborn(&self, slots: &[u32], times: &[Time]) -> impl Iterator<Item = usize> {
         let (may_be_unborn, mut all) = (self.may_be_unborn(), Vec::new());
-        for (at, (&slot, &time)) in slots.iter().zip(times).enumerate() {
-            if may_be_unborn(slot, time) && self.created_at(slot) > time {
-                all.push(at);
-            }
+        let blocks = slots.chunks(BLOCK).zip(times.chunks(BLOCK));
+        for (first, (slots, times)) in (0..).step_by(BLOCK).zip(blocks) {
+            let some =
+                Subset::<BLOCK>::below(slots.len(), |at| may_be_unborn(slots[at], times[at]));
+            let created = self.creations(some.iter().map(|at| slots[at]));
+            all.extend(
+                some.iter().filter(|&at| created(slots[at]) > times[at]).map(|at| first + at),
+            );
         }
         all.into_iter()
     }
@@ -240,7 +245,7 @@ impl View {
     ) -> Result<(), ReadError> {
         assert_eq!(nodes.len(), times.len());
         self.with_slots(nodes, |slots| {
-            let (horizon, created) = (self.when.horizon, self.creations(&[]));
+            let (horizon, created) = (self.when.horizon, self.creations([]));
             let waiting = self.waiting_rows(None);
             if !self.is_sparse() && waiting.is_none() {
                 return self.lease().ranges((slots, times), horizon, &created, ranges);

@@ -262,7 +262,16 @@ impl<'a> Runs<'a> {
                 until == clock && epoch <= last.format.ties[1] && clock <= last.format.last;
             let (times, list) = ([since, until.saturating_add((!has_ties).into())], at as u16);
             let outer = [0; 2];
-            self.shelved.push(Shelved { segments, starts, ends, times, has_ties, list, outer, cut });
+            self.shelved.push(Shelved {
+                segments,
+                starts,
+                ends,
+                times,
+                has_ties,
+                list,
+                outer,
+                cut,
+            });
         }
     }
 
@@ -337,7 +346,12 @@ impl<'a> Runs<'a> {
     #[inline(never)]
     fn add_up(&mut self) {
         let Self { found, pieces, runs, .. } = self;
-        let piece = |Run { array, start, .. }, segment, number| Piece { array, segment, number, shift: start.wrapping_sub(number) };
+        let piece = |Run { array, start, .. }, segment, number| Piece {
+            array,
+            segment,
+            number,
+            shift: start.wrapping_sub(number),
+        };
         found.clear();
         found.resize(self.slots.len(), Reach { first: 0, pieces: 1, len: 0 });
         pieces.clear();
@@ -359,7 +373,8 @@ impl<'a> Runs<'a> {
                 (count, len) = (count + usize::from(run.len() > 0), len + run.len());
                 reach_disk |= !run.array.is_in_memory() & (run.len() > 0);
             };
-            let (last, [head, tail]) = (list.ends.len() - 1, list.outer.map(|it| runs[usize::from(it)]));
+            let (last, [head, tail]) =
+                (list.ends.len() - 1, list.outer.map(|it| runs[usize::from(it)]));
             add(head, Some(&list.segments[0]));
             (1..last).for_each(|at| add(list.run(at), Some(&list.segments[at])));
             let end = select_unpredictable(last > 0, tail.end, tail.start);

@@ -80,7 +80,9 @@ impl<'a> Wholes<'a> {
         unsealed.extend(further.iter().map(|at| slots[at]));
         bounds.clear();
         bounds.extend(further.iter().filter_map(|at| until.get(at)));
-        for (number, (at, span)) in further.iter().zip(spans.find_with(unsealed, bounds)).enumerate() {
+        for (number, (at, span)) in
+            further.iter().zip(spans.find_with(unsealed, bounds)).enumerate()
+        {
             found[at] = Whole { len: found[at].len + span.len, span: number };
         }
         Ok(())

@@ -105,7 +105,13 @@ impl Segment {
             heat: Mutex::default(),
         };
         let ticks = Ticks::new(format.last.saturating_sub(format.first), format.last);
-        Ok(Self { format, memory: None, array: format.array(None), stored: Arc::new(stored), ticks })
+        Ok(Self {
+            format,
+            memory: None,
+            array: format.array(None),
+            stored: Arc::new(stored),
+            ticks,
+        })
     }
 
     #[inline(always)]

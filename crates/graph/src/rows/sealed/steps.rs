@@ -5,22 +5,22 @@
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use super::bitmap::{Bitmap, bits, transpose};
 use super::span::Span;
 use super::step::{Listing, SealedStep};
 use super::table::FrameTable;
 use crate::disk::folder::Kind;
-use crate::machine::{Subset, Words, prefetch_all};
+use crate::machine::{Subset, Words, fetch_each, prefetch_all};
 use crate::{Epoch, Manifest, Time, mix};
 
 const PLANE_STEPS: usize = 64;
 
-/// Stands for a plane after the last.
-static NO_STEPS: LazyLock<Words> = LazyLock::new(Words::default);
+/// The word of a slot that a plane lacks.
+static NO_STEPS: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 struct Plane {
@@ -227,35 +227,44 @@ impl Sealed {
         if is_right { guess } else { self.ends.partition_point(|&end| end <= time) }
     }
 
-    /// For each slot, the step and the key of its first version that ends after the time beside it. If it has
+    /// Finds for each slot the step and the key of its first version that ends after the time beside it. If it has
     /// none, the step is no less than the number of steps.
     #[inline(always)]
-    pub fn find<const N: usize>(&self, slots: &[u32], times: &[Time]) -> [[u32; N]; 2] {
-        let (mut steps, mut keys) = ([0; N], [0; N]);
+    pub fn find<const N: usize>(
+        &self,
+        (slots, times): (&[u32], &[Time]),
+        steps: &mut [u32; N],
+        keys: &mut [u32; N],
+    ) {
         let search_from = |time| {
             let from = self.after(time);
-            let plane = self.planes.get(from / PLANE_STEPS).map_or(&*NO_STEPS, |it| &it.words);
-            (time, plane, from as u32 / 64 * 64, u64::MAX << (from % 64))
+            (time, from as u32, self.planes.get(from / PLANE_STEPS).map(|it| &it.words))
         };
         // The nodes of one subgraph follow each other, and have the same time.
-        let mut last = search_from(times.first().copied().unwrap_or(0));
-        for (step, (&slot, &time)) in steps.iter_mut().zip(slots.iter().zip(times)) {
+        let (mut last, mut words) = (search_from(Time::MAX), [&NO_STEPS; N]);
+        for ((step, word), (&slot, &time)) in
+            steps.iter_mut().zip(&mut words).zip(slots.iter().zip(times))
+        {
             if time != last.0 {
                 last = search_from(time);
             }
-            let (_, plane, first, later) = last;
-            *step = first + (plane.get(slot.into()) & later).trailing_zeros();
+            (*step, *word) =
+                (last.1, last.2.and_then(|it| it.word(slot.into())).unwrap_or(&NO_STEPS));
+        }
+        let words = &words[..slots.len()];
+        fetch_each(words, |&word| [word]);
+        for (step, word) in steps.iter_mut().zip(words) {
+            *step = Self::first_in(word.load(Acquire), *step);
         }
         keys[..slots.len()].copy_from_slice(slots);
         if self.planes.len() > 1 {
             let goes_on = |&step: &u32| (step % 64 == 0) & ((step as usize) < self.len());
             let open = Subset::select(&steps[..slots.len()], goes_on);
-            self.find_steps(slots, &mut steps, open);
+            self.find_steps(slots, steps, open);
         }
         if self.has_spans {
-            self.find_in_spans((slots, times), &mut steps, &mut keys);
+            self.find_in_spans((slots, times), steps, keys);
         }
-        [steps, keys]
     }
 
     /// Finds the keys in those `steps` that are spans. Where all of a node's versions have ended, it goes on.
@@ -280,7 +289,9 @@ impl Sealed {
                 let Range { start, end } = span.versions(rank);
                 *own = (start, end);
             }
-            prefetch_all(sought.iter().zip(&versions), |(it, own), fetch| fetch.add(it.0.home(own.0)));
+            prefetch_all(sought.iter().zip(&versions), |(it, own), fetch| {
+                fetch.add(it.0.home(own.0))
+            });
             let (mut further, mut each) = (open.clone(), sought.iter().zip(&versions));
             further.retain(
                 #[inline(always)]
@@ -307,19 +318,17 @@ impl Sealed {
                 fetch.add(words(steps[at]).word(slots[at].into()))
             });
             open.retain(|at| {
-                let word = words(steps[at]).get(slots[at].into());
-                self.advance(&mut steps[at], word)
+                let from = steps[at];
+                steps[at] = Self::first_in(words(from).get(slots[at].into()), from);
+                (steps[at] / 64 > from / 64) & ((steps[at] as usize) < self.len())
             });
         }
     }
 
-    /// Moves on to the first step that a slot's `word` of its plane has, or else to the next plane. Returns whether the
-    /// search must go on there.
+    /// The first step `from` one on that a slot's `word` of its plane has, or else the first of the next plane.
     #[inline(always)]
-    fn advance(&self, step: &mut u32, word: u64) -> bool {
-        let (later, left) = (word >> (*step % 64), 64 - *step % 64);
-        *step += later.trailing_zeros().min(left);
-        (later == 0) & ((*step as usize) < self.len())
+    fn first_in(word: u64, from: u32) -> u32 {
+        from / 64 * 64 + (word >> (from % 64) << (from % 64)).trailing_zeros()
     }
 
     /// Whether every step [is certain](Sealed::is_certain) for these times.
