@@ -186,7 +186,7 @@ impl Entries {
         let values = entries.iter().flat_map(|it| tests::values_of(it.1, attr_dim));
         let mut schema = Schema::plain(crate::GraphId(1), 1, 0, crate::Dtype::Float32);
         schema.timed = Some(crate::Timed::default());
-        let schema = schema.with_edge_data(attr_dim, false);
+        let schema = schema.with_relation(|it| it.attributes = crate::ColumnSet::unnamed(attr_dim));
         let (neighbors, values) = (column(neighbors.collect()), column(values.collect()));
         Self::new(
             (neighbors, width),

@@ -145,13 +145,13 @@ mod tests {
         #[test]
         fn it_leaves_what_a_filter_would(
             lists in vec((prop_oneof![vec(any::<Time>(), 0..10), vec(any::<Time>(), 0..90)], any::<[Time; 2]>()), 1..20),
-            shift in prop_oneof![0..64, 58..64],
+            shift in prop_oneof![0..64u32, 58..64u32],
             stride in prop_oneof![9..18usize, 9..80usize],
             page_entries in prop_oneof![8..40u64, Just(1 << 20)],
         ) {
             let (mut all, mut expected, mut bounds) = (vec![0], Vec::new(), Vec::new());
             for (own, times) in lists {
-                let (mut own, times) = (Vec::from_iter(own.iter().map(|it| it >> shift)), times.map(|it| it >> (shift - 1).max(0)));
+                let (mut own, times) = (Vec::from_iter(own.iter().map(|it| it >> shift)), times.map(|it| it >> u32::saturating_sub(shift, 1)));
                 own.sort_unstable();
                 let (start, end) = (all.len() as u64, (all.len() + own.len()) as u64);
                 let kept = (start..).zip(&own).filter(|it| (times[0]..times[1]).contains(it.1));

@@ -9,9 +9,8 @@ use zerocopy::IntoBytes;
 use super::picks::{Located, Pick, Picker, Picks, last, read_late_times};
 use super::wholes::{Whole, Wholes};
 use crate::edge_data::copy_each;
-use crate::lists::array::Entry;
+use crate::lists::array::{Entry, EntryArray};
 use crate::lists::sealed::cache::Wanted;
-use crate::lists::stripe::data_bytes;
 use crate::machine::Subset;
 use crate::{Damage, EdgeData, Handle, Schema};
 
@@ -49,10 +48,16 @@ impl<'a> Columns<'a> {
     #[inline(never)]
     fn append(&mut self, wholes: &Wholes<'a>, picks: &[Pick]) {
         let (schema, located, runs) = (self.schema, &mut self.located, &wholes.runs);
-        let wanted = (schema, self.edges.is_some() && data_bytes(schema) > 0);
-        match runs.are_single() {
-            true => located.set(picks, wanted, |it| runs.piece_among(it, 0).locate(it)),
-            false => located.set(picks, wanted, |it| runs.piece(it).locate(it)),
+        let entry = |(array, position): (&'a EntryArray, _)| array.entry(array.place(position).0);
+        let all = located.room(picks.len()).iter_mut().zip(picks);
+        // With a constant number of steps, the compiler unrolls them.
+        match runs.halvings {
+            0 => all.for_each(|(own, &it)| *own = entry(runs.piece_among(it, 0).locate(it))),
+            1 | 2 => all.for_each(|(own, &it)| *own = entry(runs.piece_among(it, 2).locate(it))),
+            _ => all.for_each(|(own, &it)| *own = entry(runs.piece(it).locate(it))),
+        }
+        if self.edges.is_some() {
+            located.find_values(schema, picks.iter().map(|&it| runs.piece(it).locate(it)));
         }
         located.read(self.neighbors, self.edges.as_deref_mut(), schema);
         self.total += picks.len();

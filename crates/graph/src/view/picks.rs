@@ -90,25 +90,23 @@ pub(super) struct Located<'a> {
 }
 
 impl<'a> Located<'a> {
-    /// Takes these in place of those that it had. `locate` gives the array and the position of each.
+    /// Forgets its picks, and gives room for the entries of so many others.
     #[inline(always)]
-    pub fn set(
-        &mut self,
-        picks: &[Pick],
-        (schema, wants_values): (&Schema, bool),
-        locate: impl Fn(Pick) -> (&'a EntryArray, u64),
-    ) {
-        self.entries.clear();
-        self.entries.extend(picks.iter().map(
-            #[inline(always)]
-            |&pick| {
-                let (array, position) = locate(pick);
-                array.entry(array.place(position).0)
-            },
-        ));
+    pub fn room(&mut self, count: usize) -> &mut [Entry<'a>] {
         self.values.clear();
-        if wants_values && !are_inline(schema) {
-            self.values.extend(picks.iter().map(|&it| locate(it)).map(|it| it.0.values(it.1)));
+        self.entries.resize(count, Entry::NONE);
+        &mut self.entries
+    }
+
+    /// Finds the ids and attributes of those picks, unless they are inline. Each comes as its array and its position.
+    #[inline(always)]
+    pub fn find_values(
+        &mut self,
+        schema: &Schema,
+        all: impl Iterator<Item = (&'a EntryArray, u64)>,
+    ) {
+        if data_bytes(schema) > 0 && !are_inline(schema) {
+            self.values.extend(all.map(|(array, position)| array.values(position)));
         }
     }
 
@@ -200,11 +198,16 @@ impl<'a> Picks<'a> {
     #[inline(never)]
     pub fn read(&mut self, block: &[Span<'a>]) {
         let (picks, start) = (&self.picks, self.neighbors.len());
-        self.located.set(picks, (self.schema, self.wants_values), |pick| {
-            let (stripe, position, _) = in_stripe(block, pick);
-            (&stripe.entries.array, position)
+        let entries = &mut self.located.room(picks.len())[..picks.len()];
+        let beyond = Subset::<CAPACITY>::below(picks.len(), |place| {
+            let (stripe, position, is_there) = in_stripe(block, picks[place]);
+            entries[place] = stripe.entries.at(position);
+            !is_there
         });
-        let beyond = Subset::<CAPACITY>::select(picks, |&pick| !in_stripe(block, pick).2);
+        if self.wants_values {
+            let all = picks.iter().map(|&pick| in_stripe(block, pick));
+            self.located.find_values(self.schema, all.map(|it| (&it.0.entries.array, it.1)));
+        }
         self.located.read(self.neighbors, self.edges.as_deref_mut(), self.schema);
         let neighbors = &mut self.neighbors[start..];
         let times = self.edges.as_mut().filter(|_| self.schema.timed.is_some());

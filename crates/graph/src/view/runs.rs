@@ -103,7 +103,7 @@ pub(super) struct Runs<'a> {
     /// The first stands for all that no reach has.
     pieces: Vec<Piece<'a>>,
     /// How often the most pieces that any reach has must be halved to leave one.
-    halvings: u32,
+    pub halvings: u32,
     slots: Vec<u32>,
     /// Each list that may have a run in its stripe, with where that is.
     links: Vec<(usize, Bounds<'a>)>,
@@ -166,11 +166,6 @@ impl<'a> Runs<'a> {
         self.trim_by_pages()?;
         self.add_up();
         Ok(())
-    }
-
-    /// Whether no reach has several pieces.
-    pub fn are_single(&self) -> bool {
-        self.halvings == 0
     }
 
     /// The piece that has a pick. If that lies beyond its reach, the piece has no segment and reads as zeros.
