@@ -2,7 +2,7 @@
 //! and is mostly bypassed while its hit rate is too low.
 //!
 //! Each group of features has a cache of its own, so writes to one evict nothing from another. The groups divide
-//! the cache's size among them.
+//! the cache's size among them. For past rows, [the requests decide](crate::past_room) how.
 //!
 //! Trainers find their shared cache by a name that is made from the graph's history, so an election
 //! does not change it. After a restore from disk images, which nobody can detect at the time, the cache
@@ -19,6 +19,7 @@ use shoal_protocol::history::Lineage;
 use shoal_types::{Dtype, Epoch, Group, Schema, TableId, mix};
 
 use crate::options::Options;
+use crate::past_room::{PastRoom, Savings};
 use crate::process::lock;
 use crate::thrift::Thrift;
 use crate::usual_rows::UsualRows;
@@ -33,7 +34,7 @@ const HOST_BYTES_PER_CACHE_BYTE: u64 = 4;
 const NARROW_BYTES: usize = 16;
 /// A request of at least this many rows counts towards the hit rate, and justifies committing the
 /// cache's memory.
-const LARGE_REQUEST: usize = 20_000;
+pub const LARGE_REQUEST: usize = 20_000;
 /// Below this hit rate, in thousandths, look-ups cost more than hits save.
 const USELESS: u32 = 40;
 /// A useless cache still sees one large request in this many, in case things change.
@@ -118,7 +119,13 @@ fn useful_bytes(graph_bytes: u64) -> u64 {
 
 /// One process's caches, by group and by the type that its rows are read in.
 #[derive(Default)]
-pub struct Caches(Mutex<BTreeMap<(TableId, u8), Arc<Caching>>>);
+pub struct Caches(Mutex<Groups>);
+
+#[derive(Default)]
+struct Groups {
+    all: BTreeMap<(TableId, u8), Arc<Caching>>,
+    past_room: PastRoom,
+}
 
 impl Caches {
     /// The imported groups, and the added ones that this process has read, divide the memory in proportion to
@@ -130,7 +137,8 @@ impl Caches {
         schema: &Schema,
         options: &Options,
     ) -> Arc<Caching> {
-        let (mut all, key) = (lock(&self.0), (group, dtype as u8));
+        let (groups, key) = (&mut *lock(&self.0), (group, dtype as u8));
+        let all = &mut groups.all;
         if let Some(caching) = all.get(&key) {
             return caching.clone();
         }
@@ -144,13 +152,36 @@ impl Caches {
         let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(total, options));
         // A read that began with an older schema leaves the newer groups to be opened again.
         all.retain(|own, _| *own == key || schema.group_of(own.0).is_some());
+        let [newest, past] = shares(bytes, &sizes);
         for (&(table, _), caching) in all.iter_mut() {
-            let shares = shares(bytes, &sizes, table);
-            if shares != [caching.bytes, caching.past_bytes] {
-                *caching = Arc::new(Caching::new(table, shares));
+            let bytes = newest.get(&table).copied().unwrap_or(0);
+            if bytes != caching.bytes {
+                *caching = Arc::new(Caching::new(table, [bytes, 0]));
             }
         }
-        all[&key].clone()
+        groups.past_room.set(past, options.share_cache.then_some(schema.graph.0));
+        groups.resize_past();
+        groups.all[&key].clone()
+    }
+
+    /// Gives the caches of past rows the sizes that the host's trainers agree on. A large request's `savings` bear on those.
+    pub fn divide_past(&self, savings: Option<&Savings>) {
+        let mut groups = lock(&self.0);
+        if groups.past_room.follow(savings) {
+            groups.resize_past();
+        }
+    }
+}
+
+impl Groups {
+    /// Closes each cache of past rows that does not have its size.
+    fn resize_past(&self) {
+        for (&(group, _), caching) in &self.all {
+            let (bytes, mut past) = (self.past_room.bytes(group), lock(&caching.past_rows));
+            if past.0 != bytes {
+                *past = (bytes, Opened::default());
+            }
+        }
     }
 }
 
@@ -170,27 +201,26 @@ fn sizes(schema: &Schema, counts: impl Fn(&Group) -> bool) -> BTreeMap<TableId, 
         .collect()
 }
 
-/// A group's share of `bytes` for its newest rows, which is in proportion to its size, and that for its past rows.
+/// Each group's share of `bytes` for its newest rows, which is in proportion to its size, and its usual share for its past rows.
 ///
 /// A batch as of a time has a popular node once for each subgraph, so a small type has far more than its part of the
 /// rows. That share therefore goes by the square root of the size.
-fn shares(bytes: usize, sizes: &BTreeMap<TableId, u64>, group: TableId) -> [usize; 2] {
+fn shares(bytes: usize, sizes: &BTreeMap<TableId, u64>) -> [BTreeMap<TableId, usize>; 2] {
     [std::convert::identity, u64::isqrt].map(|weigh: fn(u64) -> u64| {
-        let own = sizes.get(&group).copied().map_or(0, weigh);
-        let total: u64 = sizes.values().copied().map(weigh).sum();
-        (bytes as u128 * u128::from(own) / u128::from(total.max(1))) as usize
+        let total = u128::from(sizes.values().copied().map(weigh).sum::<u64>().max(1));
+        let share = |size| (bytes as u128 * u128::from(weigh(size)) / total) as usize;
+        sizes.iter().map(|(&group, &size)| (group, share(size))).collect()
     })
 }
 
 /// One process's access to the cache of one group.
 pub struct Caching {
-    /// The sizes of its two caches, and what sets their names apart from those of other groups.
+    /// The size of its cache of newest rows, and what sets its caches' names apart from those of other groups.
     bytes: usize,
-    past_bytes: usize,
     salt: u64,
     opened: Mutex<Opened<Cache>>,
-    /// The cache of rows as of a time.
-    past_rows: Mutex<Opened<VersionCache>>,
+    /// The size of the cache of rows as of a time, and that cache.
+    past_rows: Mutex<(usize, Opened<VersionCache>)>,
     /// A moving average of large requests' hit rate, in thousandths. It starts high, so that the
     /// cache gets tried.
     hit_share: AtomicU32,
@@ -206,19 +236,19 @@ impl Caching {
     pub fn on_device(schema: &Schema, (group, reads): (TableId, &[TableId]), bytes: usize) -> Self {
         let sizes = sizes(schema, |it| reads.contains(&it.table));
         let bytes = bytes.min(useful_bytes(sizes.values().sum()) as usize);
-        Self { is_on_device: true, ..Self::new(group, shares(bytes, &sizes, group)) }
+        let shares = shares(bytes, &sizes).map(|it| it.get(&group).copied().unwrap_or(0));
+        Self { is_on_device: true, ..Self::new(group, shares) }
     }
 
     fn new(group: TableId, [bytes, past_bytes]: [usize; 2]) -> Self {
-        let (salt, (opened, past_rows, is_on_device, usual, counting)) =
+        let (salt, (opened, is_on_device, usual, counting)) =
             (mix((group.0 ^ TableId::ROWS.0).into()), Default::default());
         let hit_share = 1000.into();
         Self {
             bytes,
-            past_bytes,
             salt,
             opened,
-            past_rows,
+            past_rows: Mutex::new((past_bytes, Opened::default())),
             hit_share,
             is_on_device,
             usual,
@@ -262,23 +292,15 @@ impl Caching {
         if schema.all_rules().any(|it| it.drop_idle && it.window < longest) {
             return None;
         }
-        lock(&self.past_rows).get(
-            reading,
-            lookups,
-            (VersionCache::newest, VersionCache::use_huge_pages),
-            |name| {
-                if self.is_on_device {
-                    return VersionCache::on_device(self.past_bytes, schema.row_bytes()).ok()?;
-                }
-                let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
-                VersionCache::open(
-                    options.share_cache.then_some(name),
-                    self.past_bytes,
-                    schema.row_bytes(),
-                )
+        let (bytes, opened) = &mut *lock(&self.past_rows);
+        opened.get(reading, lookups, (VersionCache::newest, VersionCache::use_huge_pages), |name| {
+            if self.is_on_device {
+                return VersionCache::on_device(*bytes, schema.row_bytes()).ok()?;
+            }
+            let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
+            VersionCache::open(options.share_cache.then_some(name), *bytes, schema.row_bytes())
                 .ok()?
-            },
-        )
+        })
     }
 
     /// The cache, if it is open and the next request is likely to look in it.
@@ -317,6 +339,31 @@ mod tests {
         let sizes =
             [x, added, x].map(|it| caches.of((it, Dtype::Float32), &schema, &options).bytes);
         assert_eq!(sizes, [1000, 500, 500]);
+    }
+
+    #[test]
+    fn the_group_whose_past_rows_would_save_most_gets_most_of_the_room_on_the_whole_host() {
+        let [x, other] = [TableId::ROWS, TableId(9)];
+        let graph = GraphId(std::process::id().into());
+        let schema = Schema::plain(graph, 1, 8, Dtype::Float32).with_node_type(|nodes| {
+            nodes.groups.push(Group { table: other, ..nodes.groups[0].clone() });
+        });
+        let options =
+            Options { cache_bytes: Some(16 << 20), share_cache: true, ..Options::default() };
+        let [one, another] = [Caches::default(), Caches::default()];
+        let mebibytes = |caches: &Caches| {
+            [x, other].map(|it| {
+                lock(&caches.of((it, Dtype::Float32), &schema, &options).past_rows).0 >> 20
+            })
+        };
+        assert_eq!([mebibytes(&one), mebibytes(&another)], [[8, 8]; 2]);
+        one.divide_past(Some(&|group, bytes| bytes as u64 / if group == x { 50 } else { 5 }));
+        another.divide_past(None);
+        assert_eq!([mebibytes(&one), mebibytes(&another)], [[1, 15]; 2]);
+        // Now each needs just its half.
+        (0..3).for_each(|_| another.divide_past(Some(&|_, bytes| bytes.min(8 << 20) as u64)));
+        one.divide_past(None);
+        assert_eq!(mebibytes(&one), [8, 8]);
     }
 
     #[test]
