@@ -3,11 +3,11 @@
 //! The same steps serve a matrix in this host's memory and one that a [device](super::device) will assemble.
 //! A node's *place* is its row in that matrix.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use itertools::izip;
 use shoal_cache::{Cache, DeviceSlots, Output, Piece, Price, VersionCache, Visit};
-use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
 use shoal_protocol::columns::Table;
 use shoal_protocol::reads::Work;
@@ -16,7 +16,7 @@ use shoal_types::{Handle, PartitionId, TableId, Time};
 use super::hot::Demand;
 use super::invalidations::Invalidations;
 use super::past_rows::{Past, PastRows};
-use super::pieces::Pieces;
+use super::pieces::{Numbering, Order, Pieces};
 use super::session::{Session, Stop};
 use super::tables::{self, Joined};
 use super::task::{Section, Task};
@@ -45,6 +45,8 @@ pub struct AsOf<'a> {
     pub clock: Time,
     /// The places, in ascending order, whose nodes get their first rows instead of zeros.
     pub newborn: &'a [u32],
+    /// All places, with those of one time together, if they are not so already. Servers find rows faster in that order.
+    pub runs: Option<&'a [Range<usize>]>,
 }
 
 impl AsOf<'_> {
@@ -90,14 +92,15 @@ pub fn deal(
     team.map(
         wants.iter().zip(&mut *spaces),
         |(want, Workspace { pieces, past, .. }), deadline| {
-            pieces.deal(partitions, (0..).zip(fetched_ahead(want.nodes)), deadline)?;
-            if want.work == Work::Rows && needs_disk {
-                pieces.sort(deadline)?;
-            }
-            if let Some(as_of) = want.as_of {
-                pieces.fill_beside(&mut past.numbers, |at| as_of.number_at(at), deadline)?;
-            }
-            Ok(())
+            let order =
+                if want.work == Work::Rows && needs_disk { Order::ByRow } else { Order::Given };
+            pieces.clear(partitions);
+            past.numbers.iter_mut().for_each(Vec::clear);
+            let numbering =
+                want.as_of.map(|it| Numbering { which: it.which, numbers: &mut past.numbers });
+            let whole = 0..want.nodes.len();
+            let runs = want.as_of.and_then(|it| it.runs).unwrap_or(std::slice::from_ref(&whole));
+            pieces.add_all((want.nodes, runs), order, numbering, deadline).map(drop)
         },
     )?;
     // A partition must confirm the epoch even if all its rows come from a cache.
