@@ -16,6 +16,8 @@ use crate::meters::METERS;
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// No call waits longer than this for its turn, or for a client that has stopped reading.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// While a call's chunks come this soon after each other, each one's end shares a packet with the start of the next.
+const BRISK: Duration = Duration::from_millis(1);
 
 pub struct Call<'a> {
     pub shared: &'a Shared,
@@ -108,7 +110,10 @@ impl<'a> Call<'a> {
     pub async fn try_flush(&mut self, out: &mut Vec<u8>, until: Instant) -> io::Result<bool> {
         self.review_share()?;
         let mut rest = &out[..];
+        self.stream
+            .set_more_follows(self.flushed.elapsed() < BRISK && !shoal_protocol::packing::x(32));
         let written = self.stream.write_all(&mut rest, until).await;
+        self.stream.set_more_follows(false);
         let sent = out.len() - rest.len();
         METERS.sent_bytes.inc_by(sent as u64);
         out.drain(..sent);

@@ -57,7 +57,7 @@ impl Drop for Descriptor {
 }
 
 /// A socket that never blocks.
-pub struct Socket(BufReader<Receiver>);
+pub struct Socket(BufReader<Receiver>, SendFlags);
 
 struct Receiver {
     socket: Arc<Descriptor>,
@@ -76,7 +76,7 @@ impl Socket {
             rustix::net::sockopt::set_socket_oobinline(&socket, true)?;
         }
         let receiver = Receiver { socket, files: Files::default(), allowed_bytes: None };
-        Ok(Self(BufReader::with_capacity(BUFFER_BYTES, receiver)))
+        Ok(Self(BufReader::with_capacity(BUFFER_BYTES, receiver), SendFlags::NOSIGNAL))
     }
 
     pub fn descriptor(&self) -> &Arc<Descriptor> {
@@ -97,6 +97,11 @@ impl Socket {
     /// Makes reads fail once the client has sent more than this many further bytes.
     pub fn allow(&mut self, bytes: Option<usize>) {
         self.0.get_mut().allowed_bytes = bytes;
+    }
+
+    /// While more is to follow, TCP holds back a packet that is not full.
+    pub fn set_more_follows(&mut self, follows: bool) {
+        self.1.set(SendFlags::MORE, follows);
     }
 
     /// Whether a read can return bytes that have already been taken from the socket.
@@ -201,12 +206,12 @@ impl Read for Socket {
 
 impl Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(self.descriptor(), bytes, SendFlags::NOSIGNAL)?)
+        Ok(rustix::net::send(self.descriptor(), bytes, self.1)?)
     }
 
     fn write_vectored(&mut self, bytes: &[IoSlice]) -> io::Result<usize> {
         let beside = &mut Default::default();
-        Ok(rustix::net::sendmsg(self.descriptor(), bytes, beside, SendFlags::NOSIGNAL)?)
+        Ok(rustix::net::sendmsg(self.descriptor(), bytes, beside, self.1)?)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -104,6 +104,11 @@ impl Stream {
         Ok(set_socket_send_buffer_size(self.watch.socket(), bytes)?)
     }
 
+    /// As [`Socket::set_more_follows`].
+    pub fn set_more_follows(&mut self, follows: bool) {
+        self.transport.socket_mut().set_more_follows(follows);
+    }
+
     /// The file descriptors that came with the last request.
     pub fn take_files(&mut self) -> Vec<OwnedFd> {
         self.transport.socket_mut().take_files()
