@@ -40,6 +40,8 @@ const USE: u64 = 8;
 const MAX_SCORE: u64 = 8 * USE;
 /// Part of a shared cache's name, so that it is never taken for one of another layout.
 const LAYOUT: u64 = u64::from_le_bytes(*b"version2");
+/// The golden ratio as a fraction of 2^64. Any run of its multiples is spread evenly.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 /// This many rows are looked up together. Their memory is prefetched in loops that do nothing else, since a core
 /// can then wait for more lines at once.
 const BLOCK: usize = 128;
@@ -60,13 +62,15 @@ pub struct Version {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shelf {
     /// In the set that its node's handle names. The nodes of a partition fill those sets evenly, so a cache that is as large as
-    /// the partition can be a *mirror* of it. A node with several versions there overflows onto the other shelf.
+    /// the partition can be a *mirror* of it. A node with several versions there overflows onto the other shelf,
+    /// by its start.
     ByNode {
         /// Whether it takes the place of the version before it, which a reader that moves forward has done with.
         follows: bool,
     },
-    /// In a set that its start names too. A reader must know or guess that.
-    ByStart,
+    /// In a set that this time names too, which is the start of a step that the version holds in. Those of one step are in the order
+    /// of their nodes, and the steps begin at even distances. So the first nodes' rows in each of a few steps fill the sets evenly.
+    ByStep(Time),
 }
 
 /// The rows that a request wants of one partition.
@@ -85,6 +89,8 @@ pub struct VersionCache {
     sets: usize,
     /// A prime number of the sets, so that the handles of one partition reach them all.
     sets_by_node: StrengthReducedU64,
+    /// How far round the sets the shelf by step turns for each unit of time, as a fraction of 2^64.
+    turn: u64,
     /// It is 0 if the rows are on a device.
     row_bytes: usize,
     device_slots: Option<Arc<DeviceSlots>>,
@@ -113,7 +119,7 @@ impl VersionCache {
             None => Segment::private(words, rows)?,
         };
         let sets_by_node = prime_up_to(sets);
-        Ok(Some(Self { segment, sets, sets_by_node, row_bytes, device_slots: None }))
+        Ok(Some(Self { segment, sets, sets_by_node, turn: GOLDEN, row_bytes, device_slots: None }))
     }
 
     /// The same for one process, with the rows on a device. Its [`Output`] is a [`Borrower`](crate::Borrower).
@@ -123,7 +129,13 @@ impl VersionCache {
         };
         let segment = Segment::private(sets * SET_WORDS + 1, 0)?;
         let (sets_by_node, device_slots) = (prime_up_to(sets), Some(DeviceSlots::new(sets * WAYS)));
-        Ok(Some(Self { segment, sets, sets_by_node, row_bytes: 0, device_slots }))
+        Ok(Some(Self { segment, sets, sets_by_node, turn: GOLDEN, row_bytes: 0, device_slots }))
+    }
+
+    /// Sets the length of a step, which is otherwise 1.
+    #[must_use]
+    pub fn with_step(self, length: i64) -> Self {
+        Self { turn: GOLDEN / length.unsigned_abs().max(1), ..self }
     }
 
     /// The state of its slots, if its rows are on a device.
@@ -158,7 +170,7 @@ impl VersionCache {
     /// Copies into `ids` and `x` the rows that it has for these `times`, and leaves only the others in the piece. Their
     /// places may then hold anything. A time that is not before the clock must be given as [`Time::MAX`].
     ///
-    /// It looks on the shelf by node or, with a guess of the `starts` for each time, on the other. The caller must be [taking](Output::taking).
+    /// It looks on the shelf by node or, given the `starts` of the times' steps, on the other. The caller must be [taking](Output::taking).
     pub fn serve(
         &self,
         PastPiece { nodes, places, numbers }: PastPiece,
@@ -236,9 +248,9 @@ impl VersionCache {
         x: &impl Output,
         place: usize,
     ) {
-        let sets @ [by_node, by_start] = self.sets_of(version);
+        let (sets @ [by_node, by_step], is_by_step) = self.sets_on(version, shelf);
         let writes = sets.map(|set| set.1[0].load(Acquire));
-        if self.find(version).is_some() {
+        if by_step.find(version).is_some() || (!is_by_step && by_node.find(version).is_some()) {
             return;
         }
         let own = (0..WAYS).filter(|way| by_node.has(*way, version.node));
@@ -246,8 +258,8 @@ impl VersionCache {
             |way: &usize| by_node.time(ENDS + way).checked_add(1) == Some(version.start);
         let before =
             own.clone().find(is_before).filter(|_| shelf == Shelf::ByNode { follows: true });
-        let is_by_node = shelf != Shelf::ByStart && (before.is_some() || own.count() < WAYS - 1);
-        let (set, writes) = if is_by_node { (by_node, writes[0]) } else { (by_start, writes[1]) };
+        let is_by_node = !is_by_step && (before.is_some() || own.count() < WAYS - 1);
+        let (set, writes) = if is_by_node { (by_node, writes[0]) } else { (by_step, writes[1]) };
         let score = (USE * u64::from(uses)).min(MAX_SCORE);
         let Some(way) = before.or_else(|| set.victim(score)) else { return };
         set.write(writes, || {
@@ -269,6 +281,14 @@ impl VersionCache {
         [self.by_node(version.node), self.by_start(version.node, version.start)]
     }
 
+    /// The sets that an offer may put a version in, and whether only the second will do.
+    fn sets_on(&self, version: Version, shelf: Shelf) -> ([Set<'_>; 2], bool) {
+        match shelf {
+            Shelf::ByNode { .. } => (self.sets_of(version), false),
+            Shelf::ByStep(start) => (self.sets_of(Version { start, ..version }), true),
+        }
+    }
+
     #[inline(always)]
     fn by_node(&self, node: Handle) -> Set<'_> {
         self.set((node.0 % self.sets_by_node) as usize)
@@ -276,7 +296,8 @@ impl VersionCache {
 
     #[inline(always)]
     fn by_start(&self, node: Handle, start: Time) -> Set<'_> {
-        self.set(((u128::from(mix(mix(node.0) ^ start as u64)) * self.sets as u128) >> 64) as usize)
+        let first = (u128::from((start as u64).wrapping_mul(self.turn)) * self.sets as u128) >> 64;
+        self.by_node(Handle(node.0.wrapping_add(first as u64)))
     }
 
     #[inline(always)]

@@ -17,7 +17,7 @@ fn read(cache: &VersionCache, number: u64) -> bool {
     match found {
         Some(id) => assert_eq!((id, bytes), (number as i64, row)),
         None => cache.offer(
-            (version, Shelf::ByStart),
+            (version, Shelf::ByStep(start)),
             4,
             number as i64,
             &Matrix::new(&mut { row }, ROW_BYTES),
@@ -106,6 +106,32 @@ fn a_cache_as_large_as_a_partition_mirrors_it_and_a_new_day_fetches_only_what_ch
     assert_eq!([20, 20].map(|day| read_partition(&cache, 1001, day)), [1001, 0]);
     for day in 21..50 {
         assert_eq!([day, day].map(|day| read_partition(&cache, 1001, day)), [101, 0], "day {day}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_first_nodes_on_each_of_several_days_nearly_fill_the_cache() -> Result<(), std::io::Error> {
+    const DAY: i64 = 86_400_000;
+    for days in [3, 7, 15, 16, 30, 90] {
+        let cache =
+            VersionCache::open(None, 3 << 20, ROW_BYTES)?.expect("it has room").with_step(DAY);
+        let starts = Vec::from_iter((20_000..20_000 + days).map(|day| day * DAY));
+        let all = (0..cache.rows() as u32)
+            .map(|at| (Handle((at / days as u32).into()), at % days as u32));
+        let mut row = [0; ROW_BYTES];
+        let x = Matrix::new(&mut row, ROW_BYTES);
+        for (node, number) in all.clone() {
+            let start = starts[number as usize];
+            let version = Version { node, start, end: start + DAY - 1 };
+            cache.offer((version, Shelf::ByStep(start)), 1, 0, &x, 0);
+        }
+        let (mut nodes, mut numbers): (Vec<_>, Vec<_>) = all.unzip();
+        let places = &mut vec![0; nodes.len()];
+        let piece = PastPiece { nodes: &mut nodes, places, numbers: &mut numbers };
+        cache.serve(piece, (&starts, Some(&starts)), (&mut [0], &x));
+        // Sets that were picked by a hash would leave out 22%.
+        assert!(100 * nodes.len() < 12 * cache.rows(), "{} of {days} days", nodes.len());
     }
     Ok(())
 }

@@ -294,12 +294,16 @@ impl Caching {
         }
         let (bytes, opened) = &mut *lock(&self.past_rows);
         opened.get(reading, lookups, (VersionCache::newest, VersionCache::use_huge_pages), |name| {
-            if self.is_on_device {
-                return VersionCache::on_device(*bytes, schema.row_bytes()).ok()?;
-            }
             let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
-            VersionCache::open(options.share_cache.then_some(name), *bytes, schema.row_bytes())
-                .ok()?
+            let cache = match self.is_on_device {
+                true => VersionCache::on_device(*bytes, schema.row_bytes()),
+                false => VersionCache::open(
+                    options.share_cache.then_some(name),
+                    *bytes,
+                    schema.row_bytes(),
+                ),
+            };
+            Some(cache.ok()??.with_step(schema.row_steps().length()))
         })
     }
 

@@ -10,7 +10,7 @@
 use shoal_cache::{Shelf, Version, VersionCache};
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
-use shoal_types::{Handle, NodeId, PartitionId, Schema, Time};
+use shoal_types::{Handle, NodeId, PartitionId, Schema, Time, mix};
 
 use super::pieces::Pieces;
 use crate::options::Deadline;
@@ -19,13 +19,19 @@ use crate::thrift::Thrift;
 /// In a request with no more rows than this, all are hot.
 const FEW_ROWS: usize = 8192;
 /// About this many times are sampled to count a request's steps.
-const SAMPLES: usize = 64;
+const SAMPLES: usize = 256;
 /// About this many rows are sampled to tell what a cache would save.
 const DEMAND_SAMPLES: usize = 512;
 /// A request with no more steps than this is taken to be of a reader that moves forward through time.
 const FEW_STEPS: usize = 2;
-/// This many times as many rows are low as the cache has room for. Their scores decide which of them stay.
+/// With more, but at most this many, its steps *recur* in later requests. The cache then has a place for each low node in each step.
+const RECURRING_STEPS: usize = SAMPLES / 2;
+/// Otherwise this many times as many rows are low as the cache has room for. Their scores decide which of them stay.
 const OVERBOOKING: f64 = 1.5;
+/// A partition gets more of the cache than others only if it has this many times the rows of a usual one.
+const HOME_FACTOR: usize = 2;
+/// If steps recur, and the cache lacks at most one row in the first of these, only one request in the second asks about those.
+const FEW_MISSES: (usize, u64) = (64, 8);
 /// What some work costs client and server together, in nanoseconds, of which a byte of a row costs about one.
 const COUNTING_NS: usize = 8;
 const ASKING_NS: usize = 300;
@@ -40,6 +46,10 @@ pub struct Spread {
     floors: Vec<Time>,
     /// How many steps a sample has.
     steps: usize,
+    /// The length of a step.
+    length: u64,
+    /// A random number for this request.
+    draw: u64,
 }
 
 impl Spread {
@@ -50,6 +60,8 @@ impl Spread {
         self.floors.clear();
         self.floors.extend(times.iter().map(|&time| step.floor(time)));
         self.steps = count_steps(schema, times);
+        self.length = step.length().unsigned_abs();
+        self.draw = mix(times.iter().take(SAMPLES).fold(0, |all, &it| mix(all) ^ it as u64));
     }
 
     /// The times, as the cache wants them.
@@ -64,11 +76,28 @@ impl Spread {
         both.into_iter().filter(|_| self.settled.iter().any(|&time| time < Time::MAX))
     }
 
-    /// Where those searches will find a version that was wanted at the time with this number.
-    pub fn shelf(&self, version: Version, number: u32) -> Shelf {
-        let follows = self.steps <= FEW_STEPS;
-        let is_guessed = !follows && version.start == self.floors[number as usize];
-        if is_guessed { Shelf::ByStart } else { Shelf::ByNode { follows } }
+    pub fn recurs(&self) -> bool {
+        (FEW_STEPS + 1..=RECURRING_STEPS).contains(&self.steps)
+    }
+
+    /// Where those searches will find a version that was wanted at the time with this number. One that lasts for many steps is kept
+    /// by its node, unless it `was_hidden` from them although the cache had it.
+    pub fn shelf(&self, version: Version, number: u32, was_hidden: bool) -> Shelf {
+        let (follows, floor) = (self.steps <= FEW_STEPS, self.floors[number as usize]);
+        let is_by_step = match self.recurs() {
+            true => was_hidden || version.end.abs_diff(version.start) / 2 < self.length,
+            false => !follows && version.start == floor,
+        };
+        if is_by_step { Shelf::ByStep(floor) } else { Shelf::ByNode { follows } }
+    }
+
+    /// Whether it is worth a round of calls to learn the versions of so many hot rows that the cache lacks. The few that a warm
+    /// cache lacks would mostly find no place in it. All groups of a request make the same draw.
+    pub fn is_worth_asking(&self, misses: usize, rule: &Rule) -> bool {
+        !self.recurs()
+            || misses > rule.rows / FEW_MISSES.0
+            || rule.rows <= FEW_ROWS
+            || self.draw.is_multiple_of(FEW_MISSES.1)
     }
 
     /// The rule for the rows of these `partitions`, if the cache has room for `cached` rows.
@@ -82,7 +111,8 @@ impl Spread {
         if rows <= FEW_ROWS {
             return Rule { low_below: vec![u64::MAX; count], repeats: None, rows };
         }
-        let nodes = OVERBOOKING * cached as f64 / self.steps as f64;
+        let nodes =
+            if self.recurs() { 1.0 } else { OVERBOOKING } * cached as f64 / self.steps as f64;
         Rule {
             low_below: parts((pieces, partitions)).map(|part| (nodes * part) as u64).collect(),
             // A popular node has another version in nearly every step.
@@ -104,7 +134,14 @@ fn count_steps(schema: &Schema, times: &[Time]) -> usize {
 
 /// For each partition, how many of its handles become low for each node that the cache has room for.
 fn parts((pieces, partitions): (&Pieces, &[PartitionId])) -> impl Iterator<Item = f64> {
-    let weight = |at: usize| (pieces.nodes[at].len() as f64).powi(2);
+    // Among shuffled seeds the pieces differ by chance, which must not make other nodes low in each request.
+    let mut sizes = Vec::from_iter(partitions.iter().map(|it| pieces.nodes[it.index()].len()));
+    sizes.sort_unstable();
+    let usual = sizes.get(sizes.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+    let weight = move |at: usize| {
+        let own = pieces.nodes[at].len();
+        (if own > HOME_FACTOR * usual { own } else { usual } as f64).powi(2)
+    };
     let (count, total) =
         (pieces.nodes.len(), partitions.iter().map(|it| weight(it.index())).sum::<f64>());
     // A partition's handles are as far apart as there are partitions.

@@ -14,7 +14,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use itertools::izip;
 use prefetch_index::prefetch_index;
-use shoal_cache::{Output, PastPiece, Version, VersionCache};
+use shoal_cache::{Output, PastPiece, Shelf, Version, VersionCache};
 use shoal_protocol::Error;
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::Work;
@@ -67,8 +67,8 @@ pub struct PastRows {
     /// The distinct versions of one partition, and where each is among them.
     distinct: Vec<Distinct>,
     seen: HashMap<(Handle, Time), u32>,
-    /// The rows that were fetched, and that may be cached.
-    fetched: Vec<Distinct>,
+    /// The rows to offer the cache, and where it is to keep them.
+    offers: Vec<(Distinct, Shelf)>,
     /// Pairs of positions in the batch that get the same row: a later one, and the first.
     repeats: Vec<(u32, u32)>,
 }
@@ -123,6 +123,14 @@ impl PastRows {
             }
             session.stats.rows_from_cache += (count - hot.nodes[partition].len()) as u64;
         }
+        if !spread.is_worth_asking(hot.nodes.iter().map(Vec::len).sum(), rule) {
+            for partition in partitions.iter().map(|it| it.index()) {
+                pieces.nodes[partition].append(&mut hot.nodes[partition]);
+                pieces.places[partition].append(&mut hot.places[partition]);
+                numbers[partition].append(&mut hot.numbers[partition]);
+            }
+            hot.sifted = 0;
+        }
         Ok(())
     }
 
@@ -144,13 +152,13 @@ impl PastRows {
         pieces: &mut Pieces,
         (ids, x): (&mut [i64], &impl Output),
     ) -> Result<(), Error> {
-        self.fetched.clear();
+        self.offers.clear();
         self.repeats.clear();
         let horizon = session.tables.horizon(session.epoch, past.clock);
         let (mut saved, _turn) = (self.hot.sifted, x.taking());
         for partition in 0..self.hot.nodes.len() {
             self.group(partition, (past, horizon), &session.deadline)?;
-            let Self { numbers, rule, distinct, fetched, .. } = self;
+            let Self { numbers, spread, rule, distinct, offers, .. } = self;
             for (at, &row) in distinct.iter().enumerate() {
                 session.deadline.check_at(at)?;
                 let Version { node, start, end } = row.version;
@@ -160,12 +168,19 @@ impl PastRows {
                         cache.prefetch_row(soon.version, x);
                         prefetch_index(&*ids, soon.place as usize);
                     }
+                    let offer =
+                        |was_hidden| (row, spread.shelf(row.version, row.number, was_hidden));
                     if let Some(id) = cache.get(row.version, row.uses, x, row.place as usize) {
                         ids[row.place as usize] = id;
                         session.stats.rows_from_cache += u64::from(row.uses);
+                        offers.extend(
+                            (spread.recurs() && rule.is_low(partition, node)).then(|| offer(true)),
+                        );
                         continue;
                     }
-                    fetched.extend(rule.is_worth_caching(partition, node, row.uses).then_some(row));
+                    offers.extend(
+                        rule.is_worth_caching(partition, node, row.uses).then(|| offer(false)),
+                    );
                 }
                 saved = saved.saturating_sub(usize::from(!rule.is_low(partition, node)));
                 pieces.nodes[partition].push(node);
@@ -242,13 +257,13 @@ impl PastRows {
         }
         let Some(cache) = cache else { return Ok(()) };
         let _turn = x.giving();
-        for (at, row) in self.fetched.iter().enumerate() {
+        for (at, &(row, shelf)) in self.offers.iter().enumerate() {
             deadline.check_at(at)?;
-            if let Some(later) = self.fetched.get(at + AHEAD) {
+            if let Some((later, _)) = self.offers.get(at + AHEAD) {
                 cache.prefetch(later.version);
                 x.prefetch_place(later.place as usize);
             }
-            let (place, shelf) = (row.place as usize, self.spread.shelf(row.version, row.number));
+            let place = row.place as usize;
             cache.offer((row.version, shelf), row.uses, ids[place], x, place);
         }
         Ok(())

@@ -110,8 +110,7 @@ impl<'a> Call<'a> {
     pub async fn try_flush(&mut self, out: &mut Vec<u8>, until: Instant) -> io::Result<bool> {
         self.review_share()?;
         let mut rest = &out[..];
-        self.stream
-            .set_more_follows(self.flushed.elapsed() < BRISK && !shoal_protocol::packing::x(32));
+        self.stream.set_more_follows(self.flushed.elapsed() < BRISK);
         let written = self.stream.write_all(&mut rest, until).await;
         self.stream.set_more_follows(false);
         let sent = out.len() - rest.len();
