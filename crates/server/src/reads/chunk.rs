@@ -32,6 +32,8 @@ pub struct Answer {
     changes: Vec<(Handle, Epoch)>,
     /// One row, converted to the type that the client wants, before it is packed or put in place.
     converted: Vec<u8>,
+    /// A chunk's rows, before their exponents are coded.
+    gathered: Vec<u8>,
 }
 
 /// What one chunk is about.
@@ -128,7 +130,7 @@ impl Answer {
         }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<usize, ReadError> {
-        let Self { ids, located, counts, handles, edges, converted, .. } = self;
+        let Self { ids, located, counts, handles, edges, converted, gathered, .. } = self;
         let max_edges = room / edge_weight(schema);
         ids.clear();
         handles.clear();
@@ -176,20 +178,21 @@ impl Answer {
                     && exponents::pays(dtype, schema.row_bytes_as(Some(dtype))) =>
             {
                 converted.resize(schema.row_bytes_as(Some(dtype)), 0);
+                let start = start_a_line(gathered, nodes.len() * converted.len());
                 let stored = schema.dtype();
-                exponents::put_rows(out, (nodes.len(), converted.len()), |coder| {
-                    rows.for_each_prefetching(
-                        nodes.len(),
-                        #[inline(always)]
-                        |id, row, later| {
-                            if stored == dtype {
-                                return coder.push(id, row, later);
-                            }
-                            stored.convert_with(row, dtype, converted, |it| later.fetch(it));
-                            coder.push(id, converted, LaterRow::default());
-                        },
-                    )
-                })?;
+                rows.for_each_prefetching(
+                    nodes.len(),
+                    #[inline(always)]
+                    |id, row, later| {
+                        ids.push(id);
+                        if stored == dtype {
+                            return later.append(row, gathered);
+                        }
+                        stored.convert_with(row, dtype, converted, |it| later.fetch(it));
+                        gathered.extend_from_slice(converted);
+                    },
+                )?;
+                exponents::put_rows(out, ids, &gathered[start..]);
             }
             Work::Rows if schema.dtype() == dtype && packer.is_none() => {
                 rows.append(nodes.len(), out)?
@@ -367,6 +370,15 @@ fn put_versions(
             .copy_from_slice(&((total - before) as u32).to_le_bytes());
     }
     Ok(())
+}
+
+/// Empties a buffer and pads it, so that the next so many `bytes` start a cache line. Returns the length of the padding.
+fn start_a_line(buffer: &mut Vec<u8>, bytes: usize) -> usize {
+    const LINE_BYTES: usize = 64;
+    buffer.clear();
+    buffer.reserve_exact(bytes + LINE_BYTES);
+    buffer.resize(buffer.as_ptr().addr().wrapping_neg() % LINE_BYTES, 0);
+    buffer.len()
 }
 
 fn within(max_edges: usize, handles: &[Handle]) -> Result<(), ReadError> {

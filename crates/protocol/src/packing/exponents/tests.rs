@@ -2,10 +2,6 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use shoal_types::mix;
 
-use zerocopy::IntoBytes;
-
-use super::put::{LEAST_VALUES, put_with};
-use super::take::take_with;
 use super::*;
 
 fn kernels() -> impl Iterator<Item = Kernel> {
@@ -19,17 +15,6 @@ fn ids(count: usize) -> Vec<NodeId> {
 fn plain(ids: &[NodeId], rows: &[u8]) -> Vec<u8> {
     let each = ids.iter().zip(rows.chunks(rows.len() / ids.len()));
     each.flat_map(|(id, row)| [&id.0.to_le_bytes(), row].concat()).collect()
-}
-
-fn put(kernel: Kernel, out: &mut Vec<u8>, ids: &[NodeId], rows: &[u8]) {
-    let row_bytes = rows.len() / ids.len();
-    let Ok(()) =
-        put_with::<std::convert::Infallible>(kernel, out, (ids.len(), row_bytes), |coder| {
-            ids.iter()
-                .zip(rows.chunks(row_bytes))
-                .for_each(|(&id, row)| coder.push(id, row, Default::default()));
-            Ok(())
-        });
 }
 
 /// The plain body that a coded one stands for.
@@ -76,7 +61,7 @@ proptest! {
         let (plain, mut first) = (plain(&ids, &rows), None);
         for kernel in kernels() {
             let mut out = vec![7];
-            put(kernel, &mut out, &ids, &rows);
+            put_with(kernel, &mut out, &ids, &rows);
             let body = &out[1..];
             if body.len() < plain.len() {
                 prop_assert_eq!(&decoded(kernel, body, shape)?, &plain);
@@ -90,27 +75,11 @@ proptest! {
     }
 
     #[test]
-    fn rows_unlike_the_first_come_back_in_no_more_memory_than_plain_ones(
-        shape in shapes(), seeds: [u64; 2], percent in 0..100_u8, first in 0..30_000_usize,
-    ) {
-        let (ids, all) = (ids(shape.0), shape.0 * shape.1);
-        let mut rows = skewed(seeds[0], 10, first.min(all));
-        rows.extend(skewed(seeds[1], percent, all - rows.len()));
-        let plain = plain(&ids, &rows);
-        for kernel in kernels() {
-            let mut body = Vec::with_capacity(plain.len());
-            put(kernel, &mut body, &ids, &rows);
-            prop_assert_eq!(body.capacity(), plain.len());
-            prop_assert!(body == plain || decoded(kernel, &body, shape)? == plain);
-        }
-    }
-
-    #[test]
     fn the_kernels_agree_on_a_damaged_body(
         shape in shapes(), seed: u64, damage in vec((any::<prop::sample::Index>(), any::<u8>()), 1..4),
     ) {
         let mut body = Vec::new();
-        put(Kernel::best(), &mut body, &ids(shape.0), &skewed(seed, 60, shape.0 * shape.1));
+        put_rows(&mut body, &ids(shape.0), &skewed(seed, 60, shape.0 * shape.1));
         damage.iter().for_each(|(at, byte)| *at.get_mut(&mut body) = *byte);
         let outcomes = Vec::from_iter(kernels().map(|kernel| decoded(kernel, &body, shape)));
         prop_assert!(outcomes.iter().all(|it| *it == outcomes[0]));
@@ -118,11 +87,27 @@ proptest! {
 }
 
 #[test]
-fn a_bell_curve_takes_under_six_bits_and_two_thirds() {
+fn values_that_mislead_the_sample_are_sent_plain_in_no_more_memory() {
+    let (ids, mut rows) = (ids(200), vec![EXPONENT; 200 * 256]);
+    for step in (0..SAMPLES as u32).map(|at| at.wrapping_mul(0x9e37_79b9)) {
+        rows[((u64::from(step) * 200 * 256) >> u32::BITS) as usize] = 0;
+    }
+    assert!(pick_levels(&rows).is_some());
+    for kernel in kernels() {
+        let plain = plain(&ids, &rows);
+        let mut body = Vec::with_capacity(plain.len());
+        put_with(kernel, &mut body, &ids, &rows);
+        assert!(body == plain && body.capacity() == plain.len());
+    }
+}
+
+#[test]
+fn a_bell_curve_takes_under_six_bits_and_two_thirds_and_random_bytes_are_not_tried() {
     let (rows, mut body) = (bell_curve(217 * 256), Vec::new());
-    put(Kernel::best(), &mut body, &ids(217), &rows);
+    put_rows(&mut body, &ids(217), &rows);
     let bits = 8.0 * (body.len() - 8 * 217) as f64 / rows.len() as f64;
     assert!((6.5..6.66).contains(&bits), "{bits}");
+    assert!(pick_levels(&Vec::from_iter((0..50_000).map(|at| mix(at) as u8))).is_none());
 }
 
 #[test]
@@ -137,7 +122,7 @@ fn speed() {
         let mut body = Vec::new();
         let putting = rate(&mut || {
             body.clear();
-            put(kernel, &mut body, &ids, &rows);
+            put_with(kernel, &mut body, &ids, &rows);
         });
         let taking = rate(&mut || take_with(kernel, &body, (217, 256), |_, _| ()).unwrap());
         let share = body.len() as f64 / (217.0 * 264.0);

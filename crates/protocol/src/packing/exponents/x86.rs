@@ -7,8 +7,8 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::blocks::{join_blocks, split_blocks};
-use super::{BLOCK, Block, ESCAPE, EXPONENT_SHIFT, Window};
+use super::{BLOCK, Block, ESCAPE, EXPONENT_SHIFT, Level, Window};
+use super::{digits_of, join_blocks, split_blocks};
 use crate::frames::Malformed;
 use crate::packing::Kernel;
 
@@ -28,15 +28,16 @@ static ORDERS: [[u8; 16 * 256 + 8]; 2] = {
 };
 
 /// As [`Kernel::split`], for any but the portable one.
-#[inline]
 #[allow(unsafe_code)]
 pub fn split<const FIRST: bool>(
     kernel: Kernel,
-    &digits: &[u8; 16],
+    level: Level,
     blocks: &[Block],
     escapes: &mut [u8],
     out: &mut Vec<u8>,
 ) -> usize {
+    // Each digit fills its byte, so that a mask can pick the copy that is in the right place.
+    let digits = digits_of(level).map(|digit| digit * 0x55);
     // SAFETY: The processor has the instructions of its kernel.
     unsafe {
         match kernel {
