@@ -21,12 +21,12 @@ mod prefetcher;
 mod segment;
 mod subset;
 
-pub use ahead::{LaterRow, fetch_ahead, fetch_all, fetched_ahead};
+pub use ahead::{LaterRow, fetch_ahead, fetch_all, fetch_following, fetched_ahead};
 pub use array::{Array, Destination, Region, handle_forks};
 pub use copy::{fence as publish_rows, prefetch, prefetch_far};
 pub use limits::{Memory, memory_bytes};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use matrix::Matrix;
-pub use prefetcher::{Prefetcher, prefetch_all};
+pub use prefetcher::{Prefetcher, fetch_each, prefetch_all};
 pub use segment::Segment;
 pub use subset::Subset;

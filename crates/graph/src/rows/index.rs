@@ -18,7 +18,7 @@ use super::homes::{BLOCK_SLOTS, Homes};
 use super::places::{PLACE_BYTES, Places};
 use super::resting::Resting;
 use super::version::{Stamp, Version};
-use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
+use crate::machine::{Frame, Prefetcher, Words, fetch_each, prefetch_all};
 use crate::{Epoch, NodeId};
 
 /// A head has room for epochs below this. A row that is written later is found through its history.
@@ -59,33 +59,20 @@ impl<'a> Head<'a> {
     }
 
     #[inline(always)]
-    pub fn prefetch(self, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(Some(self.0));
-    }
-
-    /// The node's id, and its newest row if that is in memory and was written by `epoch`.
-    #[inline(always)]
-    pub fn newest_at(self, epoch: Epoch) -> (NodeId, Option<Frame>) {
-        self.at(epoch, 0)
-    }
-
-    /// The same, if the index has no other version of the node.
-    #[inline(always)]
-    pub fn only_at(self, epoch: Epoch) -> (NodeId, Option<Frame>) {
-        self.at(epoch, IS_ONLY)
-    }
-
-    #[inline(always)]
-    fn at(self, epoch: Epoch, flags: u64) -> (NodeId, Option<Frame>) {
-        let head = self.0[1].load(Acquire);
-        let is_wanted =
-            (head >> EPOCH_SHIFT <= epoch.0.min(HEAD_EPOCHS - 1)) & (head & flags == flags);
-        (self.id(), frame_of(select_unpredictable(is_wanted, head, 0)))
-    }
-
-    #[inline(always)]
-    fn id(self) -> NodeId {
+    pub fn id(self) -> NodeId {
         NodeId(self.0[0].load(Acquire) as i64)
+    }
+}
+
+/// The heads of a block of slots, and the frames that they had when they were read.
+pub(super) struct Heads<'a, const N: usize> {
+    pub heads: [Head<'a>; N],
+    pub frames: [Option<Frame>; N],
+}
+
+impl<const N: usize> Default for Heads<'_, N> {
+    fn default() -> Self {
+        Self { heads: [Head::none(); N], frames: [None; N] }
     }
 }
 
@@ -293,12 +280,6 @@ impl Index {
         self.roots.set(place, 0);
     }
 
-    /// Prefetches where some slots are.
-    #[inline(always)]
-    pub fn prefetch_homes(&self, slots: &[u32]) {
-        self.homes.prefetch(slots);
-    }
-
     /// Frees homes that blocks have left, once no reader can be in them.
     pub fn free_homes(&self, homes: &[Range<u64>]) {
         homes.iter().cloned().flatten().for_each(|place| self.clear(place));
@@ -368,9 +349,38 @@ impl Index {
         });
     }
 
+    /// Whether a slot's head leads to a row in memory.
+    pub fn has_newest_in_memory(&self, slot: u32) -> bool {
+        let word = self.heads.get(2 * self.home(slot) + 1);
+        word >> EPOCH_SHIFT < HEAD_EPOCHS && frame_of(word).is_some()
+    }
+
+    /// Reads the heads of up to `N` slots. Each gives its node's newest row if that is in memory and was written by `epoch`.
+    /// With `must_be_only`, the index must also have no other version of the node.
     #[inline(always)]
-    pub fn head(&self, slot: u32) -> Head<'_> {
-        self.heads.group(self.home(slot)).map_or(Head::none(), Head)
+    pub fn read_heads<'a, const N: usize>(
+        &'a self,
+        slots: &[u32],
+        (epoch, must_be_only): (Epoch, bool),
+        Heads { heads, frames }: &mut Heads<'a, N>,
+    ) {
+        let heads = &mut heads[..slots.len()];
+        let head_at = |home: u64| self.heads.group(home).map_or(Head::none(), Head);
+        if self.homes().is_some_and(|it| it.are_direct(slots)) {
+            let head = |&slot: &u32| head_at(u64::from(slot) + u64::from(BLOCK_SLOTS));
+            heads.iter_mut().zip(slots).for_each(|(own, slot)| *own = head(slot));
+        } else {
+            self.homes.prefetch(slots);
+            heads.iter_mut().zip(slots).for_each(|(own, &slot)| *own = head_at(self.home(slot)));
+        }
+        fetch_each(heads, |head| [head.0]);
+        let (latest, flags) =
+            (epoch.0.min(HEAD_EPOCHS - 1), if must_be_only { IS_ONLY } else { 0 });
+        for (frame, head) in frames.iter_mut().zip(heads) {
+            let word = head.0[1].load(Acquire);
+            let is_wanted = (word >> EPOCH_SHIFT <= latest) & (word & flags == flags);
+            *frame = frame_of(select_unpredictable(is_wanted, word, 0));
+        }
     }
 
     /// Prefetches what [`Index::history`] reads.
@@ -385,12 +395,6 @@ impl Index {
     #[inline(always)]
     pub fn id(&self, slot: u32) -> NodeId {
         NodeId(self.heads.get(2 * self.home(slot)) as i64)
-    }
-
-    /// The same, by a `head` that may have been looked up before the row came there.
-    #[inline(always)]
-    pub fn id_beside(&self, head: Head, slot: u32) -> NodeId {
-        Some(head.id()).filter(|id| id.0 != 0).unwrap_or_else(|| self.id(slot))
     }
 
     #[inline(always)]
