@@ -80,6 +80,27 @@ def test_shuffled_seeds_give_the_room_to_the_type_whose_rows_they_meet_again(sta
     assert batch.stats["rows_from_cache"] > 0.95 * len(batch["shop"].n_id) > 25_000
 
 
+def test_a_warm_cache_has_the_popular_rows_of_every_day_and_seldom_asks_about_the_rest(
+    start_cluster,
+):
+    cluster, random = start_cluster(1), np.random.default_rng(0)
+    count, days, dim = 3000, 6, 32
+    # A node gets a new row on every day, on every second or on every fourth.
+    ids, day = np.nonzero(np.arange(days) % 2 ** (np.arange(count) % 3)[:, None] == 0)
+    nodes = {"id": ids, "time": day * DAY, "x": random.random((len(ids), dim), np.float32)}
+    edges = {"src": [0], "dst": [1], "time": [9 * DAY]}
+    plain = shoal.import_graph(cluster.address, nodes, edges, time="time", row_step=DAY)
+    trainer = cluster.connect(same_host=False, cache_bytes=200 * count * days)
+    stats = []
+    for _ in range(40):
+        ids, when = random.integers(count, size=40_000), random.integers(days * DAY, size=40_000)
+        rows, right = (it.sample(ids, [], input_time=when) for it in (trainer, plain))
+        assert (rows.x == right.x).all()
+        stats.append(rows.stats)
+    assert min(it["rows_from_cache"] for it in stats[20:]) > 0.98 * 40_000
+    assert np.median([it["calls"] for it in stats[20:]]) < stats[0]["calls"]
+
+
 class Story:
     """A typed graph with string ids, into which two feeds and a backfill write."""
 

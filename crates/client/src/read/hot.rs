@@ -345,7 +345,7 @@ mod tests {
         let (mut numbers, mut hot) = (vec![all().map(|row| row.2).collect()], Hot::default());
         hot.reset(1);
         let spread = Spread { steps: 15, ..Spread::default() };
-        let rule = &spread.rule((&pieces, &[PartitionId(0)]), 8000, &Thrift::default());
+        let rule = &spread.rule((&pieces, &[PartitionId(0)]), 12_000, &Thrift::default());
         let call = crate::Call { timeout: Some(std::time::Duration::MAX), interrupted: None };
         let deadline = &Deadline::new(&call, &crate::Options::default());
         let taken =
