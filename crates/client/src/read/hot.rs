@@ -5,7 +5,7 @@
 //! batch a partition has, the more of its handles are low. So a trainer whose seeds are of one partition gives that nearly all the room.
 //!
 //! A node is also hot if the batch has it several times, which finds popular nodes that were written after the import too.
-//! Those are counted only for as long as that pays. journal/hot-rows.md and journal/mirror.md have the measurements.
+//! Those are counted only for as long as that pays. journal/hot-rows.md, journal/mirror.md and journal/room-for-past-rows.md have the measurements.
 
 use shoal_cache::{Shelf, Version, VersionCache};
 use shoal_memory::fetch_ahead;
