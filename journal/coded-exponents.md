@@ -72,7 +72,7 @@ Sockets also block when cores are short, and a tunnel's CPU cannot be seen from 
 | --- | --- |
 | Doing the first level while rows are gathered, to hide it in the waits for memory (commit 6863abde) | Worse. In a probe, a row of 256 bytes took 107 ns to gather and then code, 115 when coded four rows at a time, and 176 one by one. Gathering alone took 91. |
 | Aligning the coded blocks to cache lines | 3.5 µs a chunk against 3.7. |
-| A receive buffer of 128 KiB to 1 MiB, to keep the kernel's pages in the cache | At 512 KiB the servers' kernel took 60 to 69 ms in place of 70 to 73, and the trainers' 52 to 55 in place of 39 to 42. Smaller ones lowered the rate. |
+| A receive buffer of 128 KiB to 1 MiB, to keep the kernel's pages in the cache | At 512 KiB the servers' kernel took 59 to 69 ms in place of 70 to 73, and the trainers' 52 to 55 in place of 39 to 42. Smaller ones lowered the rate. |
 
 ## Not built
 
@@ -86,5 +86,5 @@ Sockets also block when cores are short, and a tunnel's CPU cannot be seen from 
 
 ## What stands in the way
 
-On one machine, moving 162 MB takes about 190 ms. The cipher and rustls have 44, their four copies 21, and the kernel 110. Of the kernel's, 22 are its two copies, and 17 clear the pages that it is about to fill.
+On one machine, moving 162 MB takes about 175 ms. The cipher and rustls have 44, their four copies 21, and the kernel 110. Of the kernel's, 22 are its two copies, and 17 clear the pages that it is about to fill.
 Only sending without a copy would spare those. Rustls keeps its records in buffers of its own, and the loopback copies such pages anyway.
