@@ -65,6 +65,6 @@ Nothing that three alternating runs can show. Each was `benchmarks/one-machine/c
 - After one server was killed, 28 of 856 reads of 64 threads were refused as overloaded, where e7b97da6 refused none. That was one noisy run.
 - The horizon of an added relation differed from the recorder's model. The model was wrong: in its record, the relation began with the graph's horizon, which a shorter window had moved on before. A horizon never goes back.
 - At 600 MiB, feeds were refused for memory after a few writes. One very large write of a feed that leads can still fill a server.
-- A writer that stalls for 10 s and dies can leave an erased string.
+- A writer that stalls for 10 s and dies [can leave an erased string](bugs/writer_that_stalls_leaves_an_erased_string.md).
 - Six more were real, and are fixed: [a copy of a copy](bugs/copy_of_a_copy_forgets_a_late_feed.md), [an erasure between steps](bugs/swap_passes_while_an_erasure_is_between_steps.md), [a restore from disks](bugs/restore_from_disks_undoes_half_an_erasure.md),
   [a connection from before a swap](bugs/connection_from_before_a_swap_erases_only_in_the_retired_graph.md), [empty batches](bugs/rank_gets_empty_batches_after_erasures.md) and [gRPC's integers](bugs/grpc_removal_takes_integers_that_no_string_has.md).

@@ -1,5 +1,8 @@
 """What erasing and removing still get wrong. Each has a file in journal/bugs."""
 
+import time
+
+import grpc
 import pytest
 
 import shoal
@@ -35,6 +38,25 @@ def test_a_copy_stores_no_erased_string_for_a_write_that_is_refused(servers):
     edge = {"src": [JANE], "dst": ["shop"], "create_missing": True}
     with pytest.raises(shoal.InvalidArgument, match="bookmark"):
         copy_of(cluster).write(**edge, bookmark=("feed", "1", "2"))
+    if holders(cluster, JANE.encode()):
+        raise StillThereError
+
+
+@pytest.mark.xfail(strict=True, raises=StillThereError, reason="the servers look only once")
+def test_a_string_that_a_stalled_writer_stores_is_erased_again(servers, call):
+    cluster = servers(1).up()
+    graph = imported(cluster, None, {"src": [JANE, "bob"], "dst": ["shop"] * 2})
+    jane, shop = graph.ids_of([JANE, "shop"])
+    graph.erase([JANE], timeout=PATIENCE)
+    edge = {"src": [jane], "dst": [shop], "create_missing": True, "ids_have_names": True}
+    with pytest.raises(grpc.RpcError, match="give the strings again"):
+        call(cluster.address, "Write", key="first", **edge)
+    # The servers look after twelve seconds, and a purge takes three more.
+    time.sleep(30)
+    row = JANE.encode().ljust(64, b"\xff")
+    store = {"ids": [jane], "x": row, "keep_rows": True, "ids_have_names": True}
+    call(cluster.address, "Write", {"shoal-graph-name": ".default"}, key="string", **store)
+    time.sleep(20)
     if holders(cluster, JANE.encode()):
         raise StillThereError
 
