@@ -1,5 +1,6 @@
 //! Erases nodes. See docs/erasing.md.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -67,13 +68,22 @@ impl Client {
         call: &Call,
     ) -> Result<(Erasure, Option<(Self, Epoch)>), Error> {
         let deadline = self.deadline(call);
-        let (mut erasure, is_swapped_out) = self.hide_here(node_type, ids, None, call)?;
+        let (mut erasure, retired) = self.hide_here(node_type, ids, None, call)?;
         let follow = || {
-            let heir = is_swapped_out.then(|| self.heir(deadline)).transpose()?.flatten();
-            let Some(heir) = heir else { return Ok(None) };
-            // A node that was erased there and created anew since the copy was made is not the one that this graph had.
-            let since = Some(Epoch::IMPORT);
-            Ok(Some((heir.hide_here(node_type, ids, since, &deadline.rest())?.0, heir)))
+            let Some(had_nodes) = &retired else { return Ok(None) };
+            let Some(heir) = self.heir(deadline)? else { return Ok(None) };
+            let hide = |ids: &[i64], since| heir.hide_here(node_type, ids, since, &deadline.rest());
+            // If the heir has erased a node and created it anew, a call that still finds the old one here is for that one.
+            let mut there = hide(ids, Some(Epoch::IMPORT))?.0;
+            let returned =
+                Vec::from_iter(there.spared.extract_if(.., |it| !had_nodes.contains(it)));
+            if !returned.is_empty() {
+                let again = hide(&returned, None)?.0;
+                (there.epoch, there.found) =
+                    (there.epoch.max(again.epoch), there.found + again.found);
+                there.spared.extend(again.spared);
+            }
+            Ok(Some((there, heir)))
         };
         match follow() {
             Ok(None) => Ok((erasure, None)),
@@ -111,17 +121,17 @@ impl Client {
         Ok(Some(heir))
     }
 
-    /// Hides nodes in this graph alone, and says whether that has been swapped out. It spares those that have been erased and
-    /// created anew `since` an epoch, or else since the call began.
+    /// Hides nodes in this graph alone, and if that has been swapped out, says which of them it had. It spares those that have
+    /// been erased and created anew `since` an epoch, or else since the call began.
     fn hide_here(
         &self,
         node_type: &str,
         ids: &[i64],
         since: Option<Epoch>,
         call: &Call,
-    ) -> Result<(Erasure, bool), Error> {
-        let (deadline, mut erasure, mut is_swapped_out) =
-            (self.deadline(call), Erasure::default(), false);
+    ) -> Result<(Erasure, Option<BTreeSet<i64>>), Error> {
+        let (deadline, mut erasure) = (self.deadline(call), Erasure::default());
+        let mut retired = None::<BTreeSet<i64>>;
         if !self.has_level(Level::ERASURES, deadline) {
             let problem = "this cluster cannot erase nodes yet: finish upgrading its servers, and see `shoal status`";
             return Err(Error::InvalidArgument(problem.into()));
@@ -178,7 +188,9 @@ impl Client {
             }
             erasure.epoch = erasure.epoch.max(Epoch(reply.epoch));
             erasure.found += reply.found;
-            is_swapped_out |= reply.is_swapped_out;
+            if reply.is_swapped_out {
+                retired.get_or_insert_default().extend(reply.had_nodes);
+            }
             erasure.spared.extend(reply.spared);
             self.advance_to(erasure.epoch);
         }
@@ -189,7 +201,7 @@ impl Client {
         // The reply brings the map that has the erasure, which this client's loaders and snapshots then heed at once.
         match self.reader_until(deadline).probe(Wanted::Newest(erasure.epoch)) {
             Err(error @ Error::Unavailable { .. }) => Err(Error::change_in_doubt(error, REMEDY)),
-            probed => probed.map(|_| (erasure, is_swapped_out)),
+            probed => probed.map(|_| (erasure, retired)),
         }
     }
 

@@ -252,6 +252,11 @@ def test_a_connection_from_before_a_swap_erases_in_both_graphs(servers):
     erasure = old.erase(["ann", "bob", "eve"], timeout=PATIENCE)
     assert (erasure.found, erasure.spared) == (2, ["bob"])
     assert payers() == [["di"], ["bob", "cy", "di"]]
+    # Now that the old graph has neither, a call can only mean the nodes that came back.
+    new.write(src=["ann"], dst=["shop"], create_missing=True)
+    erasure = old.erase(["ann", "bob"], wait=False)
+    assert (erasure.found, erasure.spared) == (2, [])
+    assert payers() == [["di"], ["cy", "di"]]
 
 
 def test_it_erases_nothing_in_a_graph_that_is_not_proved_to_be_a_copy(servers):

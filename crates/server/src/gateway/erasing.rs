@@ -84,6 +84,9 @@ impl Gateway {
         let key = format!("\0erasure {}", nonce.unwrap_or_else(rand::random));
         let order = ErasureOrder { table, ids: Arc::new(ids), are_named, key, contents };
         let known = known_epoch.map_or(state.newest(), Epoch);
+        let retired = if state.layout.swapped_out_at.is_some() { &order.ids[..] } else { &[] };
+        let had_nodes = self.lives(&schema, (table, retired), state.newest(), deadline).await?;
+        let had_nodes = had_nodes.into_iter().map(|it| it.0.0).collect();
         let (epoch, found) =
             self.carry_out(&order, Spares::ErasedAfter(known, awaited), deadline).await?;
         let rest = async {
@@ -101,7 +104,7 @@ impl Gateway {
             return Err(Error::swapped_while_erasing());
         }
         let spared = Vec::from_iter(spared);
-        Ok(EraseReply { epoch: epoch.0, found, spared, room: None, is_swapped_out })
+        Ok(EraseReply { epoch: epoch.0, found, spared, room: None, is_swapped_out, had_nodes })
     }
 
     /// Those ids of an order that have been erased after an epoch, as far as this server has heard, and when first. Ascending.
