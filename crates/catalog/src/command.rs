@@ -496,6 +496,8 @@ pub struct Commit {
     pub has_undated_rows: bool,
     /// See `has_undated_rows`.
     pub has_undated_edges: bool,
+    /// Whether each of its rows has a `row_time`, and no other `known_at`.
+    pub has_punctual_rows: bool,
     /// The edges that it asks to remove.
     pub removals: u64,
     /// Whether one of those has no `known_at`.
@@ -518,7 +520,7 @@ shoal_wire::message! {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
         8: edges, 9: rows, 10: urgent, 330: express, 1330: has_own_room, 11: bookmark, 12: times,
         20: groups, 25: backfilled, 200: has_undated_rows, 201: has_undated_edges, 1270: removals,
-        1271: has_undated_removals, 1280: erased, 1281: erases, 1460: lacks_strings
+        1271: has_undated_removals, 1280: erased, 1281: erases, 1460: lacks_strings, 520: has_punctual_rows
     }
 }
 
@@ -548,8 +550,10 @@ pub struct Ack {
     pub clock: Option<shoal_types::Time>,
     /// Whether the graph has had feeds, so that earlier writes may have had later times than `clock`.
     pub has_feeds: bool,
+    /// If the graph has had feeds, a time after which every written row is [punctual](Commit::has_punctual_rows), if the catalog knows one.
+    pub punctual_after: Option<shoal_types::Time>,
 }
-shoal_wire::message! { Ack { 1: epoch, 2: position, 3: mark, 4: clock, 5: has_feeds } }
+shoal_wire::message! { Ack { 1: epoch, 2: position, 3: mark, 4: clock, 5: has_feeds, 520: punctual_after } }
 
 /// The catalog's answer to one command.
 pub type Verdict = Result<Outcome, Refusal>;

@@ -44,6 +44,7 @@
 //! | 420 | the stores of backups, and restored lineages | 430 | whole records in proofs; removals and idle feeds |
 //! | 440 | admission and turns | 450 | room for what is ahead of the clock |
 //! | 460 | owners of erasures; strings within writes | 470 | listings and erased nodes in loaders |
+//! | 520 | late rows that wait for the clock | | |
 
 use std::fmt;
 use std::sync::LazyLock;
@@ -109,6 +110,8 @@ impl Level {
     pub const STEADY_LISTINGS: Self = Self(3);
     /// A swap heeds the order of its names, a restored graph that drops a group is no whole copy, and an import deletes stray strings.
     pub const CAREFUL_NAMES: Self = Self(3);
+    /// The catalog knows until when late rows wait for the clock, so that a feed's write need not ask for its superseded rows.
+    pub const LATE_ROWS: Self = Self(3);
     /// The level of this release.
     const SUPPORTED: Self = Self(3);
 

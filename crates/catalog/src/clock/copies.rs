@@ -39,6 +39,7 @@ impl Clock {
         };
         self.feeds = exported.feeds.iter().map(feed).collect();
         self.floor = exported.floor.filter(|_| is_same && has_floor).map(Floor::at);
+        self.punctual_after = None;
         self.idle_after = Duration::from_millis(exported.idle_after_ms);
         (self.has_had_feeds, self.is_paused) = (self.has_feeds(), self.has_feeds());
         if let Some(latest) = exported.latest.filter(|&it| is_same && it > self.now) {

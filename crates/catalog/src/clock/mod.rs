@@ -86,13 +86,15 @@ pub(crate) struct Clock {
     /// The feeds hold nothing back before that clock, and the ingest's writes leave the graph paused.
     replayed: Option<(Time, Time)>,
     floor: Option<Floor>,
+    /// See [`Ack::punctual_after`](crate::Ack::punctual_after).
+    pub punctual_after: Option<Time>,
 }
 shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
         21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed,
-        1430: floor, 1450: scored
+        1430: floor, 1450: scored, 520: punctual_after
     }
 }
 
@@ -163,6 +165,14 @@ impl Clock {
         *self.ahead.value_mut(times.latest) += edges;
         self.ahead_edges += edges;
         self.follow(now);
+    }
+
+    /// Notes that a committed write has rows, which are known by the time `end` or by the latest time so far.
+    /// Nothing is known of the rows before the first such call.
+    pub fn note_punctuality(&mut self, are_punctual: bool, end: Time) {
+        let after = self.punctual_after.unwrap_or(self.latest);
+        self.punctual_after =
+            Some(if are_punctual { after } else { after.max(self.latest).max(end) });
     }
 
     /// Lets catalog time pass, in which feeds may go idle.

@@ -43,6 +43,8 @@ impl ClockNote {
                 ahead_rows: Tracked::default(),
                 // It only gives scoring room, of which a restored graph may have all again.
                 scored: None,
+                // The first write with rows sets it again.
+                punctual_after: None,
                 filled_until: clock.filled_until.clone(),
                 // These two are about the last minutes before `period`.
                 lateness: 0,

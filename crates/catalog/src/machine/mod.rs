@@ -314,7 +314,9 @@ impl Catalog {
 
     fn acknowledge(&self, Remembered { epoch, position, clock }: Remembered) -> Ack {
         let has_feeds = self.clock.as_ref().is_some_and(|it| it.has_had_feeds);
-        Ack { epoch, position, clock, has_feeds, mark: self.state.layout.lineage.mark(epoch) }
+        let punctual_after = self.clock.as_ref().and_then(|it| it.punctual_after);
+        let mark = self.state.layout.lineage.mark(epoch);
+        Ack { epoch, position, clock, has_feeds, punctual_after, mark }
     }
 
     /// Gives the layout (the roster, the placement and the pins) for changing, and raises its version.

@@ -117,6 +117,9 @@ impl Catalog {
         if commit.has_own_room && self.state.layout.has(Level::ROOM_AHEAD) {
             clock.note_scored(end, commit.edges.saturating_add(commit.removals), bytes);
         }
+        if commit.rows > 0 && clock.has_had_feeds && self.state.layout.has(Level::LATE_ROWS) {
+            clock.note_punctuality(commit.has_punctual_rows, end);
+        }
         if bytes > 0 {
             clock.note_rows(end, bytes);
         }

@@ -9,7 +9,14 @@ use crate::rig::Rig;
 
 fn ack(epoch: u64, position: u64) -> Ack {
     let mark = Rig::imported(3, 3).state().layout.lineage.mark(Epoch(epoch));
-    Ack { has_feeds: false, epoch: Epoch(epoch), position: Position(position), clock: None, mark }
+    Ack {
+        has_feeds: false,
+        punctual_after: None,
+        epoch: Epoch(epoch),
+        position: Position(position),
+        clock: None,
+        mark,
+    }
 }
 
 #[test]

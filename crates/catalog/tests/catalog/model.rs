@@ -194,6 +194,7 @@ impl StoreThenCommit {
             has_undated_edges: false,
             removals: 0,
             has_undated_removals: false,
+            has_punctual_rows: false,
             urgent: false,
             express: false,
             has_own_room: false,

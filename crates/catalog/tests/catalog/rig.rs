@@ -137,6 +137,7 @@ impl Rig {
             has_undated_edges: false,
             removals: 0,
             has_undated_removals: false,
+            has_punctual_rows: false,
         }
     }
 

@@ -16,13 +16,13 @@ use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_replication::{Group, MAX_COMMAND_BYTES, Role};
 use shoal_types::Time;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::wire::{self, Led, Undecided};
 
 /// The least time from one entry to the next, unless a write is urgent: 40 epochs a second.
 const SPACING: Duration = Duration::from_millis(25);
-/// The least time after an entry with an urgent write, which means that writers are waiting for an
+/// The least time between two entries if either has an urgent write, which means that writers are waiting for an
 /// acknowledgement before they send more.
 const URGENT_SPACING: Duration = Duration::from_millis(8);
 /// The least time between two entries if the second has a small write of high priority.
@@ -63,6 +63,10 @@ impl Waiting {
         self.command.command().and_then(Command::commit).is_some_and(|it| it.express)
     }
 
+    fn is_urgent(&self) -> bool {
+        self.command.command().and_then(Command::commit).is_some_and(|it| it.urgent)
+    }
+
     /// The earliest time of a write that may change places with others. One that moves a bookmark keeps its place.
     fn time(&self) -> Option<Time> {
         let commit = self.command.command()?.commit().filter(|it| it.bookmark.is_none())?;
@@ -74,8 +78,29 @@ impl Waiting {
 #[derive(Clone)]
 pub(super) struct Committer {
     queue: mpsc::Sender<Waiting>,
-    /// Holds a permit while an express write is in the queue.
-    hurry: Arc<Notify>,
+    hurry: Arc<Hurry>,
+}
+
+/// Each holds a permit while such a write is in the queue.
+#[derive(Default)]
+struct Hurry {
+    express: Notify,
+    urgent: Notify,
+}
+
+impl Hurry {
+    /// Waits until the next entry may be made. That is at `relaxed` at the latest, and at `urgent` if an urgent write has come.
+    async fn until_due(&self, urgent: Instant, relaxed: Instant) {
+        let for_urgent = async {
+            self.urgent.notified().await;
+            sleep_until(urgent.max(Instant::now() + STRAGGLERS)).await;
+        };
+        tokio::select! {
+            () = self.express.notified() => {}
+            () = for_urgent, if urgent < relaxed => {}
+            () = sleep_until(relaxed) => {}
+        }
+    }
 }
 
 impl Committer {
@@ -86,7 +111,7 @@ impl Committer {
         states: watch::Receiver<Arc<States>>,
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let (queue, waiting) = mpsc::channel(MAX_WAITING);
-        let hurry = Arc::<Notify>::default();
+        let hurry = Arc::<Hurry>::default();
         (Self { queue, hurry: hurry.clone() }, run(group, retention, states, waiting, hurry))
     }
 
@@ -102,11 +127,12 @@ impl Committer {
         }
         let (answer, answered) = oneshot::channel();
         let waiting = Waiting { command, bytes, answer };
-        let is_express = waiting.is_express();
+        let (is_express, is_urgent) = (waiting.is_express(), waiting.is_urgent());
         if self.queue.try_send(waiting).is_err() {
             return Err(Undecided::Declined("the catalog is overloaded".into()));
         }
-        is_express.then(|| self.hurry.notify_one());
+        is_express.then(|| self.hurry.express.notify_one());
+        is_urgent.then(|| self.hurry.urgent.notify_one());
         answered.await.unwrap_or_else(|_| Err(Undecided::InDoubt("the leader stopped".into())))
     }
 }
@@ -116,14 +142,15 @@ async fn run(
     retention: Duration,
     states: watch::Receiver<Arc<States>>,
     mut queue: mpsc::Receiver<Waiting>,
-    hurry: Arc<Notify>,
+    hurry: Arc<Hurry>,
 ) {
     // The term and the moment of this leader's last entry.
     let mut previous: Option<(u64, Instant)> = None;
     let mut leader = 0;
     while let Some(batch) = gather(&mut queue).await {
         if queue.is_empty() {
-            hurry.notified().now_or_never();
+            hurry.express.notified().now_or_never();
+            hurry.urgent.notified().now_or_never();
         }
         let (status, now) = (group.status(), Instant::now());
         if batch.is_empty() && status.role != Role::Leader {
@@ -131,16 +158,10 @@ async fn run(
         }
         let since = previous.replace((status.term, now)).filter(|&(term, _)| term == status.term);
         let elapsed = since.map_or(Duration::ZERO, |(_, at)| now - at);
-        let is_urgent = |one: &Waiting| {
-            one.command.command().and_then(Command::commit).is_some_and(|it| it.urgent)
-        };
         let servers = states.borrow().root.layout.roster().count() as u32;
         let wide = (SPACING_PER_SERVER * servers).min(MOST_SPACING);
-        let spacing = if batch.iter().any(is_urgent) {
-            URGENT_SPACING.max(wide / 3)
-        } else {
-            SPACING.max(wide)
-        };
+        let urgent = URGENT_SPACING.max(wide / 3);
+        let spacing = if batch.iter().any(Waiting::is_urgent) { urgent } else { SPACING.max(wide) };
         let least = EXPRESS_SPACING.max(wide / 8).max(SPACING_PER_COMMAND * batch.len() as u32);
         if since.is_none() {
             leader = rand::random();
@@ -164,7 +185,7 @@ async fn run(
         if now.elapsed() < least {
             sleep_until(now + least).await;
         }
-        timeout_at(now + spacing, hurry.notified()).await.ok();
+        hurry.until_due(now + urgent, now + spacing).await;
     }
 }
 
@@ -230,6 +251,7 @@ mod tests {
             has_undated_edges: false,
             removals: 0,
             has_undated_removals: false,
+            has_punctual_rows: false,
         }))
     }
 
@@ -251,6 +273,19 @@ mod tests {
             (0..).zip([Some(9), None, Some(4), Some(4), None, Some(1)]).map(waiting).collect();
         let order = Vec::from_iter(in_order_of_time(batch).iter().map(|it| it.command.rows()));
         assert_eq!(order, [5, 1, 2, 3, 4, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_urgent_write_does_not_wait_out_the_spacing_after_an_entry_without_any() {
+        for (arrival, due) in [(2, 8), (12, 13), (40, 25)] {
+            let (hurry, start, ms) = (Hurry::default(), Instant::now(), Duration::from_millis);
+            let waiting = async {
+                hurry.until_due(start + URGENT_SPACING, start + SPACING).await;
+                start.elapsed()
+            };
+            let arriving = sleep(ms(arrival)).map(|()| hurry.urgent.notify_one());
+            assert_eq!(tokio::join!(waiting, arriving).0, ms(due));
+        }
     }
 
     #[tokio::test]

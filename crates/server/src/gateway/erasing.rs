@@ -401,6 +401,7 @@ impl Gateway {
             erased: *erased,
             unnamed: Vec::new(),
             place: None,
+            company: None,
         };
         job.call.limit();
         let names_any =

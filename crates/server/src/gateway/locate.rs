@@ -108,6 +108,11 @@ impl Directory {
         self.clock.load(Ordering::Relaxed)
     }
 
+    /// See [`Rounds::hurry`].
+    pub fn hurry(&self, schema: &Schema) {
+        if schema.drops_idle() { self.active_rounds.hurry() } else { self.rounds.hurry() }
+    }
+
     /// Looks up each id, at the epoch `at_least` or a later one. An id is missing at all its places or at none.
     pub async fn locate(
         &self,

@@ -84,7 +84,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use shoal_catalog::{Ack, Refusal, State, WriteId};
-use shoal_protocol::limits::LONGEST_WRITE;
+use shoal_protocol::limits::{LONGEST_WRITE, small_write_bytes};
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::version::Level;
 use shoal_protocol::{Error, Priority, ServerId};
@@ -107,6 +107,7 @@ use self::room::Reservation;
 use self::rounds::{Rounds, Traffic};
 use self::stalled::Stall;
 use self::superseded::WrittenRows;
+use self::together::{Company, Step};
 pub(crate) use self::turn::{Outline, Place};
 use crate::peers::messages::{Releases, Store, Superseded};
 use crate::ports::Ports;
@@ -192,6 +193,14 @@ struct Job {
     unnamed: Vec<Node>,
     /// Until it is first proposed.
     place: Option<procession::Place>,
+    company: Option<Company>,
+}
+
+impl Job {
+    /// Waits for the writes that it has set out with, and says whether they are to have a round now.
+    async fn meets(&mut self, step: Step) -> bool {
+        OptionFuture::from(self.company.as_mut().map(|it| it.meet(step))).await == Some(true)
+    }
 }
 
 impl Gateway {
@@ -252,7 +261,8 @@ impl Gateway {
         mut call: Call,
     ) -> Result<(Ack, Option<u64>), Error> {
         // Preparing a large write may take a slow server as long as its caller allows.
-        let is_small = request.checked_size()? <= INLINE_BYTES;
+        let bytes = request.checked_size()?;
+        let is_small = bytes <= INLINE_BYTES;
         if is_small {
             call.limit();
         }
@@ -261,24 +271,25 @@ impl Gateway {
             other => other == Priority::High,
         };
         let servers = self.ports().state().layout.servers.len();
-        // In a large cluster even urgent rounds are far enough apart.
-        let may_wait =
-            is_small && call.priority == Priority::Normal && servers <= relays::MOST_DIRECT;
+        let may_wait = bytes <= small_write_bytes(servers) && call.priority == Priority::Normal;
         let bookmark = request.bookmark.as_ref().filter(|_| may_wait);
-        let trip = OptionFuture::from(bookmark.map(|it| self.together.join(it.name.clone()))).await;
+        let mut trip =
+            OptionFuture::from(bookmark.map(|it| self.together.join(it.name.clone()))).await;
         let keeps_order =
             is_small && !is_urgent && request.bookmark.is_none() && !self.has_backlog();
         let place =
             (keeps_order && request.times().next().is_some()).then(|| self.procession.join());
         let (mut ticket, mut job, write) = self.admit(request, call).await?;
         job.place = place;
-        let has_company = trip.as_ref().is_some_and(|it| it.has_company);
+        job.company = trip.as_mut().and_then(|it| it.company.take());
+        let has_company = job.company.is_some();
         let _under_way =
             (!express::is_on()).then(|| self.traffic.enter((is_urgent, has_company), servers));
         let name = job.name.clone();
         let carrying = self.carry(&mut job, &mut ticket, write);
         let outcome = self.unless_committed(&name, carrying, call.deadline).await;
         ticket.end(outcome.is_ok());
+        job.company = None;
 
         let outcome = outcome.map_err(|error| job.losses.explain(error, job.call.deadline));
         self.held_up.note(&name, matches!(outcome, Err(Error::Unavailable { .. })));
@@ -339,6 +350,7 @@ impl Gateway {
                 erased: Epoch(0),
                 unnamed: Vec::new(),
                 place: None,
+                company: None,
             },
             write,
         ))
@@ -369,6 +381,9 @@ impl Gateway {
             let (began, deadline) = (Instant::now(), job.call.deadline);
             let room = self.reserve(given.price(&job.schema), deadline).await?;
             job.erased = self.ports().state().layout.erased();
+            if job.meets(Step::LookUp).await {
+                self.directory.hurry(&job.schema);
+            }
             let resolved = self.resolve(job, &write, given.bytes).await?;
             job.bytes = given.bytes + resolved.zero_bytes;
             job.unnamed = match resolved.has_erased {
@@ -393,6 +408,9 @@ impl Gateway {
             let servers = self.ports().state().layout.servers.len();
             self.cost.lock().note(job.bytes, split.touched.len(), servers);
             job.call.limit();
+            if job.meets(Step::Store).await {
+                self.stores.hurry();
+            }
             if let Some(ack) =
                 self.store_and_commit(job, &split, &|erased| write.names_any(erased)).await?
             {

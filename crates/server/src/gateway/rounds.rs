@@ -9,7 +9,7 @@
 //! Rounds are far apart while writes arrive at their own pace, since waiting then costs no
 //! throughput. They are close together while some writer says that it is waiting to send its next
 //! write. Either way, a round that makes more calls is followed by a longer gap, and one that makes very many
-//! sends them through [relays](super::relays).
+//! sends them through [relays](super::relays). Feeds that have set out [together](super::together) wait for no gap.
 //!
 //! The questions of [express](super::express) writes wait for no round. Each server has one look-up of theirs at a time, and
 //! those that come meanwhile share the next. Their stores share a call if they come within a short *beat*, and do not wait
@@ -29,8 +29,8 @@ use parking_lot::Mutex;
 use shoal_graph::Part;
 use shoal_protocol::ServerId;
 use shoal_types::GraphId;
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::express;
 use super::relays::{MOST_DIRECT, Parcel, Relays};
@@ -260,6 +260,8 @@ pub(super) struct Rounds<Q: Shared> {
     replicas: Arc<Replicas>,
     traffic: Arc<Traffic>,
     next: Mutex<Round<Q>>,
+    /// Says that the next round's departure has been brought forward.
+    hurried: Notify,
     /// For each server that has an express call, the questions for its next.
     express: Mutex<BTreeMap<(GraphId, ServerId), Queue<Q>>>,
     began: Instant,
@@ -279,6 +281,7 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
             replicas,
             traffic: traffic.clone(),
             next,
+            hurried: Notify::new(),
             express: Mutex::default(),
             began: Instant::now(),
         })
@@ -287,6 +290,15 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
     /// The end of the present `period`. Questions that wait for that meet in one round.
     pub fn next_beat(&self, period: Duration) -> Instant {
         crate::ports::next_beat(self.began, period)
+    }
+
+    /// Has the next round leave as soon as the questions that are about to be asked are in it.
+    pub fn hurry(&self) {
+        let (mut next, soon) = (self.next.lock(), Instant::now() + STRAGGLERS);
+        if next.departure > soon {
+            next.departure = soon;
+            self.hurried.notify_one();
+        }
     }
 
     /// About when a question that is asked now will be sent.
@@ -331,8 +343,7 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
             return Box::pin(self.replicas.ask(graph, to, question)).await;
         }
         if is_alone {
-            let mut next = self.next.lock();
-            next.departure = next.departure.min(Instant::now() + STRAGGLERS);
+            self.hurry();
         }
         self.join(graph, to, question).await
     }
@@ -349,7 +360,7 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
             let mut next = self.next.lock();
             if next.questions.is_empty() {
                 next.departure = next.departure.max(Instant::now() + STRAGGLERS);
-                tokio::spawn(self.clone().send(next.departure));
+                tokio::spawn(self.clone().send());
             }
             next.questions.entry((graph, to)).or_default().push((question, caller));
         }
@@ -403,11 +414,12 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
         self.traffic.writes() <= 1 && !self.traffic.has_company()
     }
 
-    async fn send(self: Arc<Self>, departure: Instant) {
-        sleep_until(departure).await;
+    async fn send(self: Arc<Self>) {
+        let departure = || self.next.lock().departure;
+        while timeout_at(departure(), self.hurried.notified()).await.is_ok() {}
         let waiting = || self.next.lock().questions.values().map(Vec::len).sum::<usize>();
         for _ in 0..if Q::COMES_IN_WAVES { MOST_WAITS } else { 0 } {
-            if self.is_alone() || (self.traffic.is_urgent() && !self.traffic.has_company()) {
+            if self.is_alone() || self.traffic.is_urgent() || self.traffic.has_company() {
                 break;
             }
             let before = waiting();

@@ -3,6 +3,10 @@
 //! Only the replicas know that, once they have applied the write, since another may have come just before it.
 //! So they are asked, unless no earlier row can have had a later time than any of this write's. The write is
 //! acknowledged whether or not they answer.
+//!
+//! With feeds, a faster one may have written rows with later times. Those wait for the clock, and a node's rows take effect
+//! in the order in which they became known. So they matter only if one of them is known later than its `row_time`, since
+//! a row of this write may then supersede it. The catalog says from when on there is none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -59,6 +63,11 @@ impl WrittenRows {
         }
     }
 
+    /// See [`Commit::has_punctual_rows`](shoal_catalog::Commit::has_punctual_rows).
+    pub fn are_punctual(&self) -> bool {
+        !(self.has_undated || self.has_late)
+    }
+
     /// How many were superseded. It goes on asking until a replica of each partition has answered, or all of one's are silent.
     pub async fn superseded(
         self,
@@ -70,7 +79,10 @@ impl WrittenRows {
         let Some(rules) = schema.timed.filter(|_| !self.is_empty) else { return Some(0) };
         let earliest =
             self.earliest.into_iter().chain(ack.clock.filter(|_| self.has_undated)).min();
-        if !(ack.has_feeds || self.has_backfilled || self.has_late)
+        let is_among_punctual =
+            self.are_punctual() && ack.punctual_after.is_some_and(|it| Some(it) < earliest);
+        if (is_among_punctual || !ack.has_feeds)
+            && !(self.has_backfilled || self.has_late)
             && earliest >= ack.clock.max(rules.last_time).max(rules.last_edge_ahead)
         {
             return Some(0);

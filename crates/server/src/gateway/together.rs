@@ -5,18 +5,59 @@
 //! overlap, those wait for each other. They leave as soon as every feed has one waiting, so feeds that are all catching up lose
 //! nothing. They leave in any case when twice the usual time of a write has passed since the last ones did, so no
 //! feed loses more than half of its calls. A feed that writes alone never waits. journal/feeds-together.md has the other designs.
+//!
+//! Writes that have left together are a [`Company`]. They meet again before each step that calls other servers, and then
+//! have a round at once. No feed can send more until they are done, so a gap between rounds would gather nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// No write waits for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_millis(60);
-/// A feed is expected for this long after its last write. Writes wait for this long after two have overlapped.
+/// A feed is expected for this long after its last write, and writes wait for this long after two have overlapped.
+/// Twice the usual time of a write is added.
 const MEMORY: Duration = Duration::from_millis(300);
+/// A slower write counts as taking this long.
+const LONGEST_USUAL: Duration = Duration::from_secs(1);
+/// How long a write waits for the rest of its company before a step.
+const PATIENCE: Duration = Duration::from_millis(10);
+
+/// The steps before which a company meets, in order.
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    LookUp,
+    Store,
+}
+
+/// One write's part in those that have left together. Once this is dropped, the others no longer wait for it.
+#[derive(Clone)]
+pub(super) struct Company {
+    /// Each step's channel closes when all the writes have reached it.
+    steps: Arc<[watch::Sender<()>; 2]>,
+    ahead: [Option<watch::Receiver<()>>; 2],
+}
+
+impl Company {
+    fn new() -> Self {
+        let steps = Arc::new([(); 2].map(watch::Sender::new));
+        Self { ahead: steps.each_ref().map(|it| Some(it.subscribe())), steps }
+    }
+
+    /// Waits a moment for the others. It returns false at once if this write has been at the step before.
+    pub async fn meet(&mut self, step: Step) -> bool {
+        let is_first_time = self.ahead[step as usize].is_some();
+        self.ahead[..=step as usize].fill(None);
+        if is_first_time {
+            timeout(PATIENCE, self.steps[step as usize].closed()).await.ok();
+        }
+        is_first_time
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Together(Mutex<State>);
@@ -27,8 +68,7 @@ struct State {
     feeds: BTreeMap<String, Instant>,
     /// When those that had stopped were last forgotten.
     tidied: Option<Instant>,
-    /// Dropping a sender lets its write go.
-    waiting: Vec<oneshot::Sender<()>>,
+    waiting: Vec<oneshot::Sender<Company>>,
     /// How many writes are waiting or under way, and when two last were.
     writes: usize,
     overlapped: Option<Instant>,
@@ -42,49 +82,62 @@ pub(super) struct Trip<'a> {
     together: &'a Together,
     bookmark: String,
     began: Instant,
-    /// Whether it has waited for others, or they for it.
-    pub has_company: bool,
+    /// Set if it has waited for others, or they for it.
+    pub company: Option<Company>,
+}
+
+/// What a write does when it arrives.
+enum Arrival {
+    Leaves(Option<Company>),
+    /// It gets its company when that leaves, and has all leave at this time otherwise.
+    Waits(oneshot::Receiver<Company>, Instant),
 }
 
 impl State {
-    fn depart(&mut self, now: Instant) {
+    /// Lets the waiting writes go. If there are any, it returns a further place in their company.
+    fn depart(&mut self, now: Instant) -> Option<Company> {
         self.departed = Some(now);
-        self.waiting.clear();
+        let company = (!self.waiting.is_empty()).then(Company::new)?;
+        self.waiting.drain(..).for_each(|it| drop(it.send(company.clone())));
+        Some(company)
     }
 
-    /// Adds a write. If it must wait, this gives the signal to leave, and when it may do so without.
-    fn arrive(&mut self, bookmark: &str, now: Instant) -> Option<(oneshot::Receiver<()>, Instant)> {
+    fn memory(&self) -> Duration {
+        MEMORY + 2 * self.usual
+    }
+
+    fn arrive(&mut self, bookmark: &str, now: Instant) -> Arrival {
         self.writes += 1;
-        self.feeds.get(bookmark)?;
+        if !self.feeds.contains_key(bookmark) {
+            return Arrival::Leaves(None);
+        }
         self.overlapped = if self.writes > 1 { Some(now) } else { self.overlapped };
-        let due = self.departed.map_or(now, |it| it + LONGEST_WAIT.min(2 * self.usual));
-        let is_alone = self.overlapped.is_none_or(|it| it + MEMORY <= now);
+        let due = self.departed.map_or(now, |it| it + 2 * self.usual).min(now + LONGEST_WAIT);
+        let is_alone = self.overlapped.is_none_or(|it| it + self.memory() <= now);
         if is_alone || due <= now || self.waiting.len() + 1 >= self.feeds.len() {
-            self.depart(now);
-            return None;
+            return Arrival::Leaves(self.depart(now));
         }
         let (sender, signal) = oneshot::channel();
         self.waiting.push(sender);
-        Some((signal, due))
+        Arrival::Waits(signal, due)
     }
 }
 
 impl Together {
     /// Waits until a write that moves this bookmark may set out.
     pub async fn join(&self, bookmark: String) -> Trip<'_> {
-        let (wait, has_company) = {
-            let state = &mut *self.0.lock();
-            let others_wait = !state.waiting.is_empty();
-            let wait = state.arrive(&bookmark, Instant::now());
-            let has_company = wait.is_some() || (others_wait && state.waiting.is_empty());
-            (wait, has_company)
+        let arrival = self.0.lock().arrive(&bookmark, Instant::now());
+        let mut trip = Trip { together: self, bookmark, began: Instant::now(), company: None };
+        trip.company = match arrival {
+            Arrival::Leaves(company) => company,
+            Arrival::Waits(mut signal, due) => match timeout_at(due, &mut signal).await {
+                Ok(company) => company.ok(),
+                Err(_) => {
+                    let state = &mut *self.0.lock();
+                    signal.try_recv().ok().or_else(|| state.depart(Instant::now()))
+                }
+            },
         };
-        let mut trip = Trip { together: self, bookmark, began: Instant::now(), has_company };
-        if let Some((signal, due)) = wait
-            && timeout_at(due, signal).await.is_err()
-        {
-            self.0.lock().depart(Instant::now());
-        }
         trip.began = Instant::now();
         trip
     }
@@ -94,9 +147,10 @@ impl Trip<'_> {
     /// Notes that the write has been acknowledged by a graph that has feeds.
     pub fn end_as_feed(mut self) {
         let (mut state, now) = (self.together.0.lock(), Instant::now());
-        state.usual = (7 * state.usual + (now - self.began).min(LONGEST_WAIT)) / 8;
+        state.usual = (7 * state.usual + (now - self.began).min(LONGEST_USUAL)) / 8;
         if state.tidied.is_none_or(|it| it + LONGEST_WAIT <= now) {
-            state.feeds.retain(|_, last| now < *last + MEMORY);
+            let memory = state.memory();
+            state.feeds.retain(|_, last| now < *last + memory);
             state.tidied = Some(now);
         }
         state.feeds.insert(std::mem::take(&mut self.bookmark), now);
@@ -124,6 +178,10 @@ mod tests {
     /// Runs a feed for each period, which writes that often or as soon as it can. Returns how many writes each has
     /// made, and at how many moments any set out.
     async fn run(periods_ms: &[u64], are_feeds: bool) -> (Vec<u32>, usize) {
+        run_with(WRITE, periods_ms, are_feeds).await
+    }
+
+    async fn run_with(write: Duration, periods_ms: &[u64], are_feeds: bool) -> (Vec<u32>, usize) {
         let (together, departures) = (&Together::default(), &Mutex::new(BTreeSet::new()));
         let start = Instant::now();
         let feed = async |(number, &period): (u64, &u64)| {
@@ -132,7 +190,7 @@ mod tests {
                 sleep_until(due).await;
                 let trip = together.join(number.to_string()).await;
                 departures.lock().insert(Instant::now());
-                sleep(WRITE).await;
+                sleep(write).await;
                 are_feeds.then(|| trip.end_as_feed());
                 (due, writes) = (due + Duration::from_millis(period), writes + 1);
             }
@@ -154,6 +212,32 @@ mod tests {
         assert!(run(&[0, 100, 100, 100], true).await.0[0] >= 100);
         assert!(run(&[0; 4], true).await.0.iter().all(|&it| it >= 195));
         assert_eq!(run(&[0], true).await.0, [200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn feeds_stay_together_when_writes_take_longer_than_any_may_wait() {
+        let (writes, departures) = run_with(10 * WRITE, &[0; 4], true).await;
+        assert!(writes.iter().all(|&it| it >= 19) && departures < 35, "{writes:?} {departures}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_company_meets_once_before_each_step_and_leaves_without_one_that_is_stuck_or_gone() {
+        let meetings = async |ready: [Option<u64>; 3]| {
+            let (company, start) = (Company::new(), Instant::now());
+            let writes = ready.map(|ms| {
+                let mut own = company.clone();
+                async move {
+                    sleep(Duration::from_millis(ms?)).await;
+                    assert!(own.meet(Step::Store).await);
+                    assert!(!own.meet(Step::LookUp).await && !own.meet(Step::Store).await);
+                    Some(start.elapsed().as_millis())
+                }
+            });
+            drop(company);
+            join_all(writes).await
+        };
+        assert_eq!(meetings([Some(1), Some(7), None]).await, [Some(7), Some(7), None]);
+        assert_eq!(meetings([Some(1), Some(7), Some(900)]).await, [11, 17, 900].map(Some));
     }
 
     #[tokio::test(start_paused = true)]

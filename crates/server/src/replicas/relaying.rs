@@ -20,14 +20,36 @@ use crate::peers::messages::{Addressed, Collect, Relay, Relayed, RelayedAnswer};
 use crate::ports::Lane;
 use crate::shortage::Declined;
 
-/// An installment waits this long for further answers, once it has one.
+/// An installment waits this long for further answers, once it has one. When it has three in four, it waits only half as
+/// long again as those have taken, since the slowest server's answer is seldom needed.
 const LINGER: Duration = Duration::from_millis(20);
 /// Answers that a gateway has not asked for in this time are given up.
 const KEPT: Duration = Duration::from_secs(2);
 /// So are the servers that have not answered in this time.
 const LIFE: Duration = Duration::from_secs(10);
 
-type Answers = mpsc::UnboundedReceiver<RelayedAnswer>;
+/// The answers that are yet to be passed on.
+struct Answers {
+    coming: mpsc::UnboundedReceiver<RelayedAnswer>,
+    count: usize,
+}
+
+impl Answers {
+    /// Takes an installment, and says whether any may follow.
+    async fn take(&mut self) -> (Vec<RelayedAnswer>, bool) {
+        let began = Instant::now();
+        let (mut answers, mut due) = (Vec::new(), began + Relay::HOLD);
+        while let Ok(answer) = timeout_at(due, self.coming.recv()).await {
+            let Some(answer) = answer else { return (answers, false) };
+            answers.push(answer);
+            let has_most = 4 * answers.len() >= 3 * self.count;
+            let linger = if has_most { LINGER.min(began.elapsed() / 2) } else { LINGER };
+            due = due.min(Instant::now() + linger);
+        }
+        self.count -= answers.len();
+        (answers, self.count > 0)
+    }
+}
 
 /// The answers that gateways have yet to collect, by ticket, and until when they are kept.
 #[derive(Default)]
@@ -39,7 +61,8 @@ impl Replicas {
         self.uncollected.0.lock().retain(|_, (_, until)| now < *until);
         // Each question is copied to its connection.
         let room = self.room(relay.questions.iter().map(|(_, it)| 2 * it.len()).sum()).await?;
-        let ((answered, answers), this) = (mpsc::unbounded_channel(), self.clone());
+        let ((answered, coming), this) = (mpsc::unbounded_channel(), self.clone());
+        let answers = Answers { coming, count: relay.questions.len() };
         tokio::spawn(timeout(LIFE, async move {
             let this = &this;
             let ask = |(place, (to, question))| async move {
@@ -69,13 +92,44 @@ impl Replicas {
     }
 
     async fn installment(&self, ticket: u64, mut rest: Answers) -> Relayed {
-        let (mut answers, mut due) = (Vec::new(), Instant::now() + Relay::HOLD);
-        while let Ok(answer) = timeout_at(due, rest.recv()).await {
-            let Some(answer) = answer else { return Relayed { answers, ticket: None } };
-            answers.push(answer);
-            due = due.min(Instant::now() + LINGER);
+        let (answers, has_more) = rest.take().await;
+        if !has_more {
+            return Relayed { answers, ticket: None };
         }
         self.uncollected.0.lock().insert(ticket, (rest, Instant::now() + KEPT));
         Relayed { answers, ticket: Some(ticket) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// When each installment leaves and how many answers it has, if they come after these many milliseconds.
+    async fn installments(delays: &[u64]) -> Vec<(u128, usize)> {
+        let ((answered, coming), began) = (mpsc::unbounded_channel(), Instant::now());
+        for (&ms, answered) in delays.iter().zip(std::iter::repeat_n(answered, delays.len())) {
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(ms)).await;
+                answered.send((0, Ok(Default::default())))
+            });
+        }
+        let (mut rest, mut all) = (Answers { coming, count: delays.len() }, Vec::new());
+        loop {
+            let (answers, has_more) = rest.take().await;
+            all.push((began.elapsed().as_millis(), answers.len()));
+            if !has_more {
+                return all;
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_server_holds_up_the_answers_of_the_others_for_half_of_their_time() {
+        assert_eq!(installments(&[2, 4, 6, 8]).await, [(8, 4)]);
+        assert_eq!(installments(&[2, 4, 6, 50]).await, [(9, 3), (50, 1)]);
+        assert_eq!(installments(&[2, 4, 40, 50]).await, [(22, 2), (50, 2)]);
     }
 }
