@@ -537,7 +537,7 @@ pub struct ImportedPartition {
 shoal_wire::message! { ImportedPartition { 1: manifest, 2: receipts, 3: nodes } }
 
 /// Where a write appears.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct Ack {
     /// The first epoch that holds it.
     pub epoch: Epoch,
@@ -554,6 +554,16 @@ pub struct Ack {
     pub punctual_after: Option<shoal_types::Time>,
 }
 shoal_wire::message! { Ack { 1: epoch, 2: position, 3: mark, 4: clock, 5: has_feeds, 520: punctual_after } }
+
+/// A write that is sent again gets an equal acknowledgement, although `punctual_after` may have moved on.
+impl PartialEq for Ack {
+    fn eq(&self, other: &Self) -> bool {
+        let lasting = |&Self { epoch, position, mark, clock, has_feeds, punctual_after: _ }| {
+            (epoch, position, mark, clock, has_feeds)
+        };
+        lasting(self) == lasting(other)
+    }
+}
 
 /// The catalog's answer to one command.
 pub type Verdict = Result<Outcome, Refusal>;

@@ -4,7 +4,7 @@
 //! branch and a small copy for each, and saves little when the numbers are close to random. Here an
 //! array is a little-endian byte string, so it is copied whole, and can be counted without reading it.
 
-use shoal_wire::{Fields, Malformed, Wire, put_nested};
+use shoal_wire::{Field, Fields, Malformed, Wire, put_nested};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::{Handle, NodeId, Time};
@@ -29,9 +29,14 @@ macro_rules! columns {
             }
 
             fn take(bytes: &[u8]) -> Result<Self, shoal_wire::Malformed> {
+                $(let mut $other = None;)*
+                let [$($column),*] = $crate::packed::fields(bytes, [$($tag),*], |field| match field.tag {
+                    $($other_tag => shoal_wire::Wire::merge_field(&mut $other, field),)*
+                    _ => Ok(()),
+                })?;
                 Ok(Self {
-                    $($column: $crate::packed::Packed::unpack($crate::packed::field(bytes, $tag)?)?,)*
-                    $($other: shoal_wire::Fields(bytes).only($other_tag)?,)*
+                    $($column: $crate::packed::Packed::unpack($column)?,)*
+                    $($other: $other.map_or_else(shoal_wire::Wire::absent, Ok)?,)*
                 })
             }
         }
@@ -39,20 +44,25 @@ macro_rules! columns {
 }
 pub(crate) use columns;
 
-/// The bytes of a message's field, which are none if it is absent.
-pub(crate) fn field(message: &[u8], tag: u32) -> Result<&[u8], Malformed> {
-    let mut fields = Fields(message);
+/// The bytes of a message's columns with these tags, which are none for one that is absent. `other` gets every other field.
+#[inline]
+pub(crate) fn fields<'a, const N: usize>(
+    message: &'a [u8],
+    tags: [u32; N],
+    mut other: impl FnMut(Field<'a>) -> Result<(), Malformed>,
+) -> Result<[&'a [u8]; N], Malformed> {
+    let (mut fields, mut columns) = (Fields(message), [None; N]);
     while let Some(field) = fields.read()? {
-        if field.tag == tag {
-            return field.require(shoal_wire::WireType::LengthDelimited).map(|()| field.bytes);
+        match tags.iter().position(|&tag| tag == field.tag) {
+            Some(at) if columns[at].is_none() => {
+                field.require(shoal_wire::WireType::LengthDelimited)?;
+                columns[at] = Some(field.bytes);
+            }
+            Some(_) => {}
+            None => other(field)?,
         }
     }
-    Ok(&[])
-}
-
-/// The number of items in a message's column. A malformed message has none.
-pub(crate) fn count<T: Packed>(message: &[u8], tag: u32) -> u64 {
-    field(message, tag).map_or(0, T::count)
+    Ok(columns.map(Option::unwrap_or_default))
 }
 
 /// An item of a file that is a sequence of them. The file is a message with one repeated field.

@@ -7,7 +7,7 @@ use shoal_wire::{Field, Fields, Malformed, Wire, put_nested};
 use crate::TableId;
 
 /// The field of a section that has its table's number. No section may use it for anything else.
-const TABLE_TAG: u32 = 15;
+pub(crate) const TABLE_TAG: u32 = 15;
 /// An empty section takes far more memory than bytes, so a message may not have any number of them.
 const MOST_SECTIONS: usize = 4096;
 
@@ -89,7 +89,7 @@ impl<T: Section> IndexMut<TableId> for Sections<T> {
 }
 
 /// The table of an encoded section.
-pub(crate) fn table_of(section: &[u8]) -> Result<TableId, Malformed> {
+fn table_of(section: &[u8]) -> Result<TableId, Malformed> {
     Fields(section).only(TABLE_TAG)
 }
 

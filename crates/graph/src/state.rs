@@ -3,6 +3,7 @@
 //! A state never changes. Each epoch and each step of compaction publishes another, which shares nearly
 //! all of the last, and a reader keeps the one that it began with.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use crate::archive::Archive;
@@ -170,6 +171,13 @@ impl State {
     /// Those of them that have been removed.
     pub fn removed(&self, lists: &ListsState) -> EntryCount {
         self.times[lists.of_type].removed[lists.table()].count
+    }
+
+    /// As [`Schema::only`], but without a copy if the table is a relation or a group that has a store.
+    pub fn only(&self, table: TableId) -> Option<Cow<'_, Schema>> {
+        let of_lists = self.lists_index(table).map(|at| &self.lists[at].schema);
+        let kept = of_lists.or_else(|| Some(&self.rows[self.rows_index(table)?].schema));
+        kept.map(Cow::Borrowed).or_else(|| self.schema.only(table).map(Cow::Owned))
     }
 
     /// The place of a relation in `lists`.

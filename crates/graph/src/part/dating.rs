@@ -67,7 +67,10 @@ impl Part {
             }
             lists.dates.iter_mut().for_each(delay);
             lists.removals.iter_mut().map(|it| &mut it.known_at).for_each(delay);
-            schema.only(table).inspect(|own| lists.stamp(clock, own));
+            lists.stamp(clock);
+            if !lists.edges.known().is_sorted() {
+                schema.only(table).inspect(|own| lists.sort(own));
+            }
         }
     }
 }
@@ -93,14 +96,17 @@ impl RowsPart {
 }
 
 impl ListsPart {
-    fn stamp(&mut self, clock: Time, schema: &Schema) {
+    fn stamp(&mut self, clock: Time) {
         self.edges.delay_until(clock);
         let edges = self.edges.times.iter_mut().zip(&self.edges.known_at);
         edges
             .filter(|(time, _)| **time == Time::MIN)
             .for_each(|(time, known_at)| *time = *known_at);
+    }
+
+    fn sort(&mut self, schema: &Schema) {
         // A part that does not fit the schema is left for the replica to refuse.
-        if self.edges.known().is_sorted() || !self.edges.fits(self.entries.len(), schema) {
+        if !self.edges.fits(self.entries.len(), schema) {
             return;
         }
         let mut order: Vec<usize> = (0..self.entries.len()).collect();

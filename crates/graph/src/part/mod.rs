@@ -8,20 +8,28 @@ mod erasure;
 mod placing;
 mod removal;
 
+use std::borrow::Cow;
+
 use shoal_types::Position;
 use shoal_types::dating::Dating;
-use shoal_wire::{Fields, Malformed, Wire};
+use shoal_wire::{Field, Fields, Malformed, Wire};
 
 pub use self::erasure::{Erasure, Hiding, Spot};
 pub use self::removal::Removal;
 use crate::edge_data::EdgeData;
 use crate::envelope::Envelope;
 use crate::error::DecodeError;
-use crate::packed::{Packed, columns, count, field};
-use crate::sections::{Sections, sections, table_of};
+use crate::packed::{Packed, columns, fields};
+use crate::sections::{Sections, TABLE_TAG, sections};
 use crate::{Group, Handle, NodeId, Schema, TableId, Time};
 
 const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 4 };
+/// The tags by which an encoded part is [outlined](Part::outline). The last is of a [`ListsPart`].
+const NODES_TAG: u32 = 1;
+const ROWS_TAG: u32 = 2;
+const LISTS_TAG: u32 = 3;
+const ERASURE_TAG: u32 = 1280;
+const REMOVALS_TAG: u32 = 1270;
 
 /// What one write changes in one partition, with a section for each table that it touches. Its nodes take
 /// effect first, then its rows, and then its entries.
@@ -211,7 +219,7 @@ impl ListsPart {
 }
 
 /// How many items a section of an encoded part has.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outline {
     Nodes {
         created: u64,
@@ -246,11 +254,15 @@ impl Part {
             && self.erasure.is_none()
     }
 
-    /// Whether its tables and columns are those of the schema, and agree with each other.
-    pub(crate) fn fits(&self, schema: &Schema) -> bool {
+    /// Whether its tables and columns are those of the schema, and agree with each other. `only` is [`Schema::only`].
+    pub(crate) fn fits<'a>(
+        &self,
+        schema: &Schema,
+        only: impl Fn(TableId) -> Option<Cow<'a, Schema>>,
+    ) -> bool {
         let is_type = |table| schema.node_types.iter().any(|it| it.table == table);
         let fits_lists = |(table, it): (_, &ListsPart)| {
-            let own = schema.relation_of(table).and_then(|_| schema.only(table));
+            let own = schema.relation_of(table).and_then(|_| only(table));
             own.is_some_and(|own| it.edges.fits(it.entries.len(), &own))
                 && [0, it.entries.len()].contains(&it.dates.len())
                 && [0, it.entries.len()].contains(&it.neighbor_ids.len())
@@ -282,41 +294,74 @@ impl Part {
 
     /// Whether an encoded part removes or erases any edge. A few bytes may then take very many.
     pub fn may_remove_many(bytes: &[u8]) -> bool {
-        Self::outline(bytes).any(|it| matches!(it.1, Outline::Removals(_) | Outline::Erasure))
+        encoded_sections(bytes).any(|section| match section.tag {
+            LISTS_TAG => all_fields(section.bytes).any(|it| it.tag == REMOVALS_TAG),
+            tag => tag == ERASURE_TAG,
+        })
     }
 
-    /// Counts the items of an encoded part, without checking or copying any.
-    pub(crate) fn outline(bytes: &[u8]) -> impl Iterator<Item = (TableId, Outline)> {
-        let body = Envelope::body(bytes).and_then(<[u8]>::split_last_chunk::<8>);
-        let mut fields = Fields(body.map_or(&[], |(body, _checksum)| body));
-        std::iter::from_fn(move || fields.read().ok()?)
-            .flat_map(|section| {
-                if section.tag == 1280 {
-                    return [Some((TableId::LISTS, Outline::Erasure)), None];
+    /// Counts the items of an encoded part, without checking or copying any. A malformed section has none.
+    pub(crate) fn outline(bytes: &[u8]) -> Vec<(TableId, Outline)> {
+        let mut all = Vec::with_capacity(16);
+        encoded_sections(bytes).for_each(|section| drop(Outline::add(section, &mut all)));
+        all
+    }
+}
+
+fn all_fields(message: &[u8]) -> impl Iterator<Item = Field<'_>> {
+    let mut fields = Fields(message);
+    std::iter::from_fn(move || fields.read().ok()?)
+}
+
+fn encoded_sections(part: &[u8]) -> impl Iterator<Item = Field<'_>> {
+    let body = Envelope::body(part).and_then(<[u8]>::split_last_chunk::<8>);
+    all_fields(body.map_or(&[], |(body, _checksum)| body))
+}
+
+impl Outline {
+    /// Goes through a field of a part once, and appends what it has.
+    fn add(section: Field, all: &mut Vec<(TableId, Self)>) -> Result<(), Malformed> {
+        let (mut table, mut removals) = (None, 0);
+        let other = |field: Field| match field.tag {
+            TABLE_TAG => TableId::merge_field(&mut table, field),
+            tag => {
+                removals += u64::from(tag == REMOVALS_TAG && section.tag == LISTS_TAG);
+                Ok(())
+            }
+        };
+        let outline = match section.tag {
+            NODES_TAG => {
+                let [created, named, ids, sources] = fields(section.bytes, [1, 2, 3, 4], other)?;
+                Self::Nodes {
+                    created: Vec::<NodeId>::count(created),
+                    named: Vec::<(NodeId, Handle)>::count(named),
+                    active: Vec::<(NodeId, Time)>::count(ids)
+                        + Vec::<(Handle, Time)>::count(sources),
                 }
-                let mut inner = Fields(if section.tag == 3 { section.bytes } else { &[] });
-                let removals =
-                    std::iter::from_fn(|| inner.read().ok()?).filter(|it| it.tag == 1270);
-                let removals =
-                    Some(removals.count() as u64).filter(|&it| it > 0).map(Outline::Removals);
-                let outline = match section.tag {
-                    1 => Outline::Nodes {
-                        created: count::<Vec<NodeId>>(section.bytes, 1),
-                        named: count::<Vec<(NodeId, Handle)>>(section.bytes, 2),
-                        active: count::<Vec<(NodeId, Time)>>(section.bytes, 3)
-                            + count::<Vec<(Handle, Time)>>(section.bytes, 4),
-                    },
-                    2 => {
-                        let traits = field(section.bytes, 6).unwrap_or_default().iter();
-                        let twice = traits.filter(|&it| it & RowTraits::IS_ALSO_FIRST.bits() != 0);
-                        Outline::Rows(count::<Vec<Handle>>(section.bytes, 1) + twice.count() as u64)
-                    }
-                    3 => Outline::Lists(count::<Vec<(Handle, Handle)>>(section.bytes, 1)),
-                    _ => return [None, None],
-                };
-                [Some(outline), removals].map(|it| table_of(section.bytes).ok().zip(it))
-            })
-            .flatten()
+            }
+            ROWS_TAG => {
+                let [nodes, traits] = fields(section.bytes, [1, 6], other)?;
+                let twice = traits.iter().filter(|&it| it & RowTraits::IS_ALSO_FIRST.bits() != 0);
+                Self::Rows(Vec::<Handle>::count(nodes) + twice.count() as u64)
+            }
+            LISTS_TAG => {
+                let [entries] = fields(section.bytes, [1], other)?;
+                Self::Lists(Vec::<(Handle, Handle)>::count(entries))
+            }
+            tag => {
+                all.extend((tag == ERASURE_TAG).then_some((TableId::LISTS, Self::Erasure)));
+                return Ok(());
+            }
+        };
+        let table = table.map_or_else(TableId::absent, Ok)?;
+        all.push((table, outline));
+        all.extend((removals > 0).then_some((table, Self::Removals(removals))));
+        Ok(())
+    }
+
+    /// See [`Part::may_remove_many`].
+    pub(crate) fn may_remove_many(&self) -> bool {
+        matches!(self, Self::Removals(_) | Self::Erasure)
     }
 }
 
@@ -389,7 +434,7 @@ mod tests {
         assert_eq!(Part::decode(&bytes), Ok(part));
         let nodes = [2, 3].map(|created| Outline::Nodes { created, named: 5, active: 13 });
         let expected = [nodes, [2, 3].map(Outline::Rows), [2, 3].map(Outline::Lists)];
-        let (tables, outlines): (Vec<_>, Vec<_>) = Part::outline(&bytes).unzip();
+        let (tables, outlines): (Vec<_>, Vec<_>) = Part::outline(&bytes).into_iter().unzip();
         assert_eq!(tables, [0, 7].map(TableId).repeat(3));
         assert_eq!(outlines, expected.as_flattened());
     }

@@ -74,7 +74,7 @@ impl Replica {
         let erasure = parts.peek().and_then(|it| it.erasure.as_ref());
         let spots = erasure.map(|it| self.spots(&state, &applier.unsaved, it)).transpose()?;
         let (archive, archived) = self.archive(&state, epoch, &mut parts)?;
-        parts.try_for_each(|part| draft.add(part))?;
+        draft.add_all(&Vec::from_iter(parts))?;
         draft.finish();
         let can_number = draft.rows.iter().all(|it| RowStore::can_number(epoch, &it.rows));
         draft.require(can_number, || "its rows cannot be numbered".into())?;

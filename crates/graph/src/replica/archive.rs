@@ -43,7 +43,7 @@ impl Replica {
         let (broken, width) =
             (|it: &str| BrokenInvariant { epoch, problem: it.into() }, self.schema.row_bytes());
         for part in parts {
-            if !part.fits(&self.schema) {
+            if !part.fits(&self.schema, |it| state.only(it)) {
                 return Err(broken("a part does not fit the schema"));
             }
             let places = foldhash::HashMap::from_iter(

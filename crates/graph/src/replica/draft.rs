@@ -78,9 +78,23 @@ impl<'a, 'f> Draft<'a, 'f> {
         }
     }
 
-    pub fn add(&mut self, part: &'a Part) -> Result<(), BrokenInvariant> {
+    /// Takes the epoch's parts, in order of commit.
+    pub fn add_all(&mut self, parts: &[&'a Part]) -> Result<(), BrokenInvariant> {
+        let state = self.state;
+        let fit = parts.iter().all(|part| part.fits(&state.schema, |it| state.only(it)));
+        self.require(fit, || "a part does not fit the schema".into())?;
+        for (lists, written) in state.lists.iter().zip(&mut self.written) {
+            let sections = parts.iter().filter_map(|part| part.lists.get(lists.table()));
+            if let entries @ 1.. = sections.map(|it| it.entries.len()).sum() {
+                self.record.lists[lists.table()].appended.reserve(entries, &lists.schema);
+                written.reserve_exact(parts.len());
+            }
+        }
+        parts.iter().try_for_each(|part| self.add(part))
+    }
+
+    fn add(&mut self, part: &'a Part) -> Result<(), BrokenInvariant> {
         let State { schema, rows, .. } = self.state;
-        self.require(part.fits(schema), || "a part does not fit the schema".into())?;
         let is_erasure = part.erasure.is_some();
         let is_alone =
             self.has_erasure.replace(is_erasure).is_none_or(|before| !before && !is_erasure);
@@ -166,8 +180,9 @@ impl<'a, 'f> Draft<'a, 'f> {
     fn add_entries(&mut self, table: TableId, part: &'a ListsPart) -> Result<(), BrokenInvariant> {
         let at = self.state.lists_index(table).expect("the part fits the schema");
         let of_type = self.state.lists[at].of_type;
-        let (lists, neighbors): (Vec<_>, Vec<_>) = part.entries.iter().copied().unzip();
-        let are_handles = neighbors.iter().all(|&neighbor| neighbor <= Handle::MAX);
+        let lists = Vec::from_iter(part.entries.iter().map(|it| it.0));
+        let neighbors = part.entries.iter().map(|it| it.1);
+        let are_handles = neighbors.clone().max() <= Some(Handle::MAX);
         self.require(are_handles, || "a neighbor is not a handle".into())?;
         let times = [&self.nodes[of_type].before.clock].into_iter().chain(part.edges.known());
         self.require(times.is_sorted(), || "its entries are not in order of time".into())?;

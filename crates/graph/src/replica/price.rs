@@ -1,6 +1,7 @@
 //! Adds up what the tables say of themselves: for a plan, before a replica is opened, for each part, and for
 //! what a replica has yet to take.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -47,10 +48,20 @@ impl Counts {
     /// What an [encoded part](Part::encode) costs a replica that holds so much. A part's size says little,
     /// since a new node takes twenty bytes there, and hundreds once it is in every table.
     pub fn cost_of(self, part: &[u8], schema: &Schema) -> Cost {
-        let sections = Vec::from_iter(Part::outline(part));
+        let only = |table| schema.only(table).map(Cow::Owned);
+        self.cost_of_outline((part, &Part::outline(part)), schema, only)
+    }
+
+    /// The same, given the part's outline. `only` is [`Schema::only`].
+    fn cost_of_outline<'a>(
+        self,
+        (part, sections): (&[u8], &[(TableId, Outline)]),
+        schema: &Schema,
+        only: impl Fn(TableId) -> Option<Cow<'a, Schema>>,
+    ) -> Cost {
         let (mut new_nodes, mut cost) = (BTreeMap::new(), Cost::new(0, part.len() as u64, 0));
-        for &(table, ref section) in &sections {
-            let Some(own) = schema.only(table) else { continue };
+        for &(table, ref section) in sections {
+            let Some(own) = only(table) else { continue };
             let of_type = own.node_type().table;
             let new = new_nodes.get(&of_type).copied().unwrap_or(0);
             cost = cost
@@ -58,7 +69,7 @@ impl Counts {
                     Outline::Nodes { created, named, active } => {
                         new_nodes.insert(table, created);
                         nodes::price::cost(&own, created, named, active)
-                            + self.zeros_cost(schema, table, created, &sections)
+                            + self.zeros_cost(schema, table, created, sections)
                     }
                     Outline::Rows(rows) => match schema.group_of(table) {
                         Some(group) if group.added.is_none() => {
@@ -179,12 +190,13 @@ impl Replica {
         // While feeds keep something ahead of the clock, any of its rows and entries may have to wait too.
         let may_wait =
             !state.waited.all.is_empty() || state.times.iter().any(TimeTables::has_had_to_wait);
-        let waiting = Part::outline(part).filter_map(|(table, section)| match section {
+        let sections = Part::outline(part);
+        let waiting = sections.iter().filter_map(|&(table, section)| match section {
             Outline::Rows(rows) if may_wait => {
                 Some(Waitlist::cost(state.schema.group_of(table)?.row_bytes()) * rows)
             }
             Outline::Lists(entries) if may_wait => {
-                let own = state.schema.only(table)?;
+                let own = state.only(table)?;
                 Some(
                     if own.timed.is_some() {
                         Ahead::cost(&own)
@@ -195,20 +207,22 @@ impl Replica {
             }
             _ => None,
         });
-        let least = Part::outline(part).filter(|it| matches!(it.1, Outline::Rows(1..)));
-        let least = least.filter_map(|(table, section)| match (state.rows_index(table), section) {
-            (Some(at), Outline::Rows(rows)) => Some(state.rows[at].store.own_cost(rows)),
-            _ => state
-                .schema
-                .node_types
-                .iter()
-                .all(|it| it.table != table)
-                .then_some(RowStore::FIRST_COST),
-        });
-        held.cost_of(part, &state.schema)
+        let least = sections.iter().filter(|it| matches!(it.1, Outline::Rows(1..)));
+        let least =
+            least.filter_map(|&(table, section)| match (state.rows_index(table), section) {
+                (Some(at), Outline::Rows(rows)) => Some(state.rows[at].store.own_cost(rows)),
+                _ => state
+                    .schema
+                    .node_types
+                    .iter()
+                    .all(|it| it.table != table)
+                    .then_some(RowStore::FIRST_COST),
+            });
+        let removes = sections.iter().any(|it| it.1.may_remove_many());
+        held.cost_of_outline((part, &sections), &state.schema, |it| state.only(it))
             + waiting.sum()
             + least.sum()
-            + self.counted.cost_of_matches(&state, part)
+            + if removes { self.counted.cost_of_matches(&state, part) } else { Cost::default() }
     }
 
     /// About how much of the memory that it holds or [owes](Replica::owed) the compaction that is due will free.

@@ -59,11 +59,16 @@ impl NewEntries {
         Some((&neighbors[..due], rest))
     }
 
+    /// Makes room for exactly so many more, if none of them is late.
+    pub(crate) fn reserve(&mut self, entries: usize, schema: &Schema) {
+        self.lists.reserve_exact(entries);
+        self.neighbors.reserve_exact(entries);
+        self.edges.reserve(entries, schema);
+    }
+
     fn gather(entries: &[(&Self, usize)], schema: &Schema) -> Self {
         let mut all = Self::default();
-        all.lists.reserve_exact(entries.len());
-        all.neighbors.reserve_exact(entries.len());
-        all.edges.reserve(entries.len(), schema);
+        all.reserve(entries.len(), schema);
         for &(from, at) in entries {
             all.lists.push(from.lists[at]);
             all.neighbors.push(from.neighbors[at]);

@@ -4,6 +4,8 @@
 //! load, entries are spaced out, because each epoch costs every server some work, however few writes it
 //! holds. With no commands at all an empty entry goes now and then, to carry catalog time forward.
 //!
+//! While writes keep coming, the replicas' proposals and reports of checkpoints wait a moment, to go with the next of those.
+//!
 //! The writes of one entry take effect in order of their times, so that none is late only because another has overtaken it.
 
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_replication::{Group, MAX_COMMAND_BYTES, Role};
 use shoal_types::Time;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::wire::{self, Led, Undecided};
 
@@ -38,6 +40,8 @@ const SPACING_PER_COMMAND: Duration = Duration::from_micros(25);
 /// How long an idle leader waits for more commands after the first. Writes that a gateway has stored
 /// together send their commits within about this time, and should share an epoch.
 const STRAGGLERS: Duration = Duration::from_millis(1);
+/// Commands that nobody waits for are held back until this long after the last entry with a write, in case another comes.
+const NEXT_WRITE: Duration = Duration::from_millis(100);
 /// The most time from one entry to the next.
 const TICK: Duration = Duration::from_millis(500);
 const MAX_WAITING: usize = 8_192;
@@ -61,6 +65,14 @@ struct Waiting {
 impl Waiting {
     fn is_express(&self) -> bool {
         self.command.command().and_then(Command::commit).is_some_and(|it| it.express)
+    }
+
+    fn is_write(&self) -> bool {
+        self.command.command().and_then(Command::commit).is_some()
+    }
+
+    fn can_wait(&self) -> bool {
+        matches!(self.command.command(), Some(Command::Save { .. } | Command::Checkpointed { .. }))
     }
 
     fn is_urgent(&self) -> bool {
@@ -146,8 +158,11 @@ async fn run(
 ) {
     // The term and the moment of this leader's last entry.
     let mut previous: Option<(u64, Instant)> = None;
-    let mut leader = 0;
-    while let Some(batch) = gather(&mut queue).await {
+    let (mut leader, mut next_write) = (0, Instant::now());
+    while let Some(batch) = gather(&mut queue, next_write).await {
+        if batch.iter().any(Waiting::is_write) && std::env::var_os("X_RIDE").is_none() {
+            next_write = Instant::now() + NEXT_WRITE;
+        }
         if queue.is_empty() {
             hurry.express.notified().now_or_never();
             hurry.urgent.notified().now_or_never();
@@ -190,21 +205,31 @@ async fn run(
 }
 
 /// The commands for the next entry. The list is empty if none came within a [`TICK`]. Returns `None`
-/// once the server stops.
-async fn gather(queue: &mut mpsc::Receiver<Waiting>) -> Option<Vec<Waiting>> {
-    let was_idle = queue.is_empty();
+/// once the server stops. Those that can wait do so until `next_write` at most.
+async fn gather(queue: &mut mpsc::Receiver<Waiting>, next_write: Instant) -> Option<Vec<Waiting>> {
+    let mut was_idle = queue.is_empty();
     let Ok(first) = timeout(TICK, queue.recv()).await else { return Some(Vec::new()) };
-    if was_idle && !first.as_ref()?.is_express() {
-        sleep(STRAGGLERS).await;
-    }
     let (mut batch, mut bytes, mut rows, mut next) = (Vec::new(), 0, 0, Some(first?));
+    let mut is_due = false;
     while let Some(waiting) = next {
+        if !is_due && !(waiting.can_wait() && Instant::now() < next_write) {
+            is_due = true;
+            if was_idle && !waiting.is_express() {
+                sleep(STRAGGLERS).await;
+            }
+        }
         if !waiting.answer.is_closed() {
             bytes += waiting.bytes;
             rows += waiting.command.rows();
             batch.push(waiting);
         }
-        next = (bytes < FULL_BYTES && rows < FULL_ROWS).then(|| queue.try_recv().ok()).flatten();
+        if bytes >= FULL_BYTES || rows >= FULL_ROWS {
+            break;
+        }
+        next = queue.try_recv().ok();
+        if next.is_none() && !is_due {
+            (next, was_idle) = (timeout_at(next_write, queue.recv()).await.ok().flatten(), true);
+        }
     }
     Some(in_order_of_time(batch))
 }
@@ -221,7 +246,8 @@ fn in_order_of_time(batch: Vec<Waiting>) -> Vec<Waiting> {
 
 #[cfg(test)]
 mod tests {
-    use shoal_catalog::{Commit, Digest, Time, WriteId, WriteTimes};
+    use shoal_catalog::{Commit, Digest, Incarnation, Receipt, Time, WriteId, WriteTimes};
+    use shoal_protocol::ServerId;
 
     use super::super::wire::Request;
     use super::*;
@@ -288,6 +314,27 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_report_goes_with_the_next_write_if_one_comes_in_time() {
+        let by = Receipt { server: ServerId(0), incarnation: Incarnation(1) };
+        let report = Order::for_cluster(Command::Checkpointed { by, checkpoints: Vec::new() });
+        for (write_at, expected) in [(30, (31, 2)), (300, (100, 1))] {
+            let ((queue, mut waiting), start) = (mpsc::channel(2), Instant::now());
+            let send = |command| {
+                let (answer, caller) = oneshot::channel();
+                assert!(queue.try_send(Waiting { command, bytes: 100, answer }).is_ok());
+                caller
+            };
+            let _caller = send(report.clone());
+            let gathering = gather(&mut waiting, start + NEXT_WRITE);
+            let (entry, _caller) = tokio::join!(
+                gathering.map(|it| (start.elapsed().as_millis(), it.unwrap().len())),
+                sleep(Duration::from_millis(write_at)).map(|()| send(write_of(1))),
+            );
+            assert_eq!(entry, expected);
+        }
+    }
+
     #[tokio::test]
     async fn writes_from_other_servers_never_give_an_epoch_more_rows_than_it_can_number() {
         let (queue, mut waiting) = mpsc::channel(MAX_WAITING);
@@ -300,7 +347,7 @@ mod tests {
         }
         drop(queue);
         let mut epochs = Vec::new();
-        while let Some(batch) = gather(&mut waiting).await {
+        while let Some(batch) = gather(&mut waiting, Instant::now()).await {
             epochs.push(batch.iter().map(|it| it.command.rows()).sum::<u64>());
         }
         assert_eq!(epochs, [5_592_407, 5_592_405, 5_592_405, 2]);

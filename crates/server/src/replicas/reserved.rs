@@ -76,8 +76,11 @@ impl Replicas {
         let (mut by_write, mut need) = (BTreeMap::<_, Vec<_>>::new(), Need::default());
         // A part that is here already has its promise, or was fetched and may have been applied.
         let new = Vec::from_iter(parts.iter().filter(|it| !self.parts.contains(it.0)).cloned());
-        let mut passing = 0;
-        for (cost, (name, _)) in self.costs(new.clone()).await.into_iter().zip(&new) {
+        let removing = new.iter().filter(|it| Part::may_remove_many(it.1.bytes()));
+        let (removing, mut passing) = (Vec::from_iter(removing.cloned()), 0);
+        for (cost, (name, _)) in
+            self.costs(new.clone(), !removing.is_empty()).await.into_iter().zip(&new)
+        {
             need.disk += cost.disk;
             need.memory += cost.lasting_memory;
             // If memory is short, the parts are applied one after another.
@@ -88,7 +91,7 @@ impl Replicas {
         self.budget.await_pace(need.memory).await;
         let need = Need { disk: need.disk + bytes, memory: need.memory + passing };
         let promise = Arc::new(self.room_to_store(need).await?);
-        self.limit_removals(new).await?;
+        self.limit_removals(removing).await?;
         for (write, partitions) in by_write {
             // A replica that is being opened or copied will not apply the part soon.
             let served = partitions.into_iter().filter(|&it| self.serving(it).is_some());
@@ -130,8 +133,7 @@ impl Replicas {
     }
 
     /// Refuses a part whose removals would hold up other writes for long.
-    async fn limit_removals(&self, mut parts: Vec<(PartName, SealedPart)>) -> Result<(), Shortage> {
-        parts.retain(|it| Part::may_remove_many(it.1.bytes()));
+    async fn limit_removals(&self, parts: Vec<(PartName, SealedPart)>) -> Result<(), Shortage> {
         // An earlier gateway could not read the refusal.
         if parts.is_empty() || !self.ports.state().layout.has(Level::OWNED_ERASURES) {
             return Ok(());
@@ -149,11 +151,10 @@ impl Replicas {
         promise.await.inspect_err(|shortage| self.headroom.note_refusal(shortage))
     }
 
-    async fn costs(&self, parts: Vec<(PartName, SealedPart)>) -> Vec<Cost> {
+    async fn costs(&self, parts: Vec<(PartName, SealedPart)>, may_remove_many: bool) -> Vec<Cost> {
         let Some(schema) = self.ports.state().schema().cloned() else { return Vec::new() };
         let bytes: usize = parts.iter().map(|(_, part)| part.bytes().len()).sum();
-        let is_quick =
-            bytes <= INLINE_BYTES && !parts.iter().any(|it| Part::may_remove_many(it.1.bytes()));
+        let is_quick = bytes <= INLINE_BYTES && !may_remove_many;
         let replicas = Vec::from_iter(parts.iter().map(|(name, _)| self.serving(name.partition)));
         let job = move || {
             let costs = parts.iter().zip(replicas).map(|((_, part), replica)| match replica {

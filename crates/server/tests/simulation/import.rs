@@ -118,7 +118,7 @@ impl World {
         self.build_with(partition, |partition, writer| self.write_ring(partition, writer))
     }
 
-    fn write_ring(&self, partition: PartitionId, writer: &mut SegmentWriter) {
+    pub fn write_ring(&self, partition: PartitionId, writer: &mut SegmentWriter) {
         let (nodes, owners) = (self.model.lock().at(Epoch::IMPORT), self.schema.owners());
         for (&id, node) in nodes.iter().filter(|(id, _)| owners.of(imported(**id)) == partition) {
             writer.push_node(NodeId(id), &node.row).unwrap();

@@ -17,6 +17,7 @@ mod catalog;
 mod checks;
 mod combinations;
 mod disk;
+mod feeds;
 mod halts;
 mod import;
 mod model;

@@ -356,7 +356,10 @@ impl Tails {
     fn add_block(&self, filled: &mut Filled, (number, tail): (u64, Tail), block: u32) -> u64 {
         let set_inline = |index: u32, place: u64| {
             let word = number * RECORD_WORDS as u64 + 1 + u64::from(index / 2);
-            self.records.set(word, self.records.get(word) | place << (index % 2 * 32));
+            // To read a fresh page before it is written would take a second fault, which interrupts every core of the process.
+            let is_first = index.is_multiple_of(2);
+            self.records
+                .set(word, if is_first { place } else { self.records.get(word) | place << 32 });
         };
         if block == INLINE_BLOCKS {
             set_inline(INLINE_BLOCKS, filled.spines);
