@@ -187,9 +187,6 @@ fn start_again() -> std::io::Error {
 /// and more would only add wake-ups.
 fn workers() -> usize {
     let cores = std::thread::available_parallelism().map_or(2, usize::from);
-    if std::env::var_os("X_ONE").is_some() {
-        return 1;
-    }
     (cores / 8).clamp(2, 8).min(cores)
 }
 

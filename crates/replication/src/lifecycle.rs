@@ -113,11 +113,7 @@ async fn start_raft(member: &Arc<Member>) -> Result<Raft, String> {
     let snapshot_every = member.config.snapshot_every_entries.max(1);
     let config = openraft::Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
-        heartbeat_min_interval: Some(if std::env::var_os("X_BEAT").is_some() {
-            0
-        } else {
-            SPARED_HEARTBEAT.as_millis() as u64
-        }),
+        heartbeat_min_interval: Some(SPARED_HEARTBEAT.as_millis() as u64),
         election_timeout_min: ELECTION_MIN.as_millis() as u64,
         election_timeout_max: ELECTION_MAX.as_millis() as u64,
         backoff: Some("50ms 100ms 200ms ...200ms".into()),

@@ -143,7 +143,7 @@ impl Ahead {
 
     /// How many entries are later than `clock`, and not later than `until`.
     pub fn count_between(&self, clock: Time, until: Time) -> u64 {
-        self.beyond(clock).map(|run| run.between(clock, until).len() as u64).sum()
+        self.reached(clock, until).iter().map(|run| run.between(clock, until).len() as u64).sum()
     }
 
     /// The slot and the neighbor of every entry that is later than `clock`.

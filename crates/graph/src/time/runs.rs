@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use imbl::Vector;
+use imbl::{OrdSet, Vector};
 
 use super::index::Index;
 use super::level::{Level, Pointer, key_of};
@@ -110,18 +110,52 @@ pub(crate) struct Runs<T> {
     index: Index,
     /// How many of the first runs the index has.
     indexed: usize,
+    agenda: Agenda,
     bytes: u64,
+}
+
+/// When each indexed run next has an item due. While a feed lags, hundreds of runs wait, and an epoch's clock reaches a few.
+#[derive(Clone, PartialEq)]
+struct Agenda {
+    clock: Time,
+    /// The time of a run's first item after that clock, and the run's number.
+    next: OrdSet<(Time, u32)>,
+}
+
+impl Agenda {
+    fn new(clock: Time) -> Self {
+        Self { clock, next: OrdSet::new() }
+    }
+
+    fn add<'a, T: Items + 'a>(&mut self, runs: impl IntoIterator<Item = (u32, &'a Run<T>)>) {
+        for (number, run) in runs {
+            if let Some(at) = run.between(self.clock, Time::MAX).next() {
+                self.next.insert((run.items.item(at).1, number));
+            }
+        }
+    }
 }
 
 impl<T> Clone for Runs<T> {
     fn clone(&self) -> Self {
-        Self { runs: self.runs.clone(), index: self.index.clone(), ..*self }
+        Self {
+            runs: self.runs.clone(),
+            index: self.index.clone(),
+            agenda: self.agenda.clone(),
+            ..*self
+        }
     }
 }
 
 impl<T> Default for Runs<T> {
     fn default() -> Self {
-        Self { runs: Vector::new(), index: Index::default(), indexed: 0, bytes: 0 }
+        Self {
+            runs: Vector::new(),
+            index: Index::default(),
+            indexed: 0,
+            agenda: Agenda::new(Time::MIN),
+            bytes: 0,
+        }
     }
 }
 
@@ -152,7 +186,35 @@ impl<T: Items> Runs<T> {
         if !new.is_empty() {
             self.index.add(new, clock);
         }
-        self.indexed = self.runs.len();
+        let mut agenda = std::mem::replace(&mut self.agenda, Agenda::new(clock));
+        agenda.clock = clock.max(agenda.clock);
+        while let Some(&(_, run)) = agenda.next.get_min().filter(|it| it.0 <= agenda.clock) {
+            agenda.next.remove_min();
+            agenda.add([(run, &self.runs[run as usize])]);
+        }
+        agenda.add((self.indexed as u32..).zip(self.from(self.indexed)));
+        (self.agenda, self.indexed) = (agenda, self.runs.len());
+    }
+
+    /// What the agenda must be.
+    fn fresh_agenda(&self) -> Agenda {
+        let mut agenda = Agenda::new(self.agenda.clock);
+        agenda.add((0..).zip(&self.runs).take(self.indexed));
+        agenda
+    }
+
+    /// In order, some runs among which are all that have an item later than `before`, and not later than `after`.
+    pub fn reached(&self, before: Time, after: Time) -> Vec<&Run<T>> {
+        if before >= after {
+            return Vec::new();
+        } else if before < self.agenda.clock || after == Time::MAX || self.indexed < self.runs.len()
+        {
+            return self.beyond(before).collect();
+        }
+        let due = self.agenda.next.iter().take_while(|it| it.0 <= after);
+        let mut numbers = Vec::from_iter(due.map(|it| it.1 as usize));
+        numbers.sort_unstable();
+        numbers.into_iter().map(|it| &self.runs[it]).collect()
     }
 
     #[inline(always)]
@@ -191,7 +253,7 @@ impl<T: Items> Runs<T> {
     /// The items whose wait ends as the newest epoch's clock moves over `span`, in order of commit.
     pub fn due(&self, span: RangeInclusive<Time>) -> impl Iterator<Item = (&Run<T>, usize)> {
         let (before, after) = span.into_inner();
-        let runs = self.beyond(before).take_while(move |_| before < after);
+        let runs = self.reached(before, after).into_iter();
         runs.flat_map(move |run| run.between(before, after).map(move |at| (run, at)))
     }
 
@@ -216,6 +278,7 @@ impl<T: Items> Runs<T> {
         });
         self.indexed = changes[..self.indexed].iter().flatten().count();
         (self.bytes, self.runs) = (kept.iter().map(|run| run.bytes).sum(), kept);
+        self.agenda = self.fresh_agenda();
     }
 
     /// Puts what `change` gives in place of each run's items, which must keep their slots and times.
@@ -255,6 +318,7 @@ impl<T: Items> Runs<T> {
         let add = |sum: u64, it: Pointer| sum.wrapping_add(FixedState::default().hash_one(it));
         let pointers = (0..).zip(&self.runs).flat_map(|(number, run)| run.pointers(number));
         self.runs.iter().all(|run| run.digest() == run.checksum)
+            && self.agenda == self.fresh_agenda()
             && self.index().levels().all(Level::is_consistent)
             && self.index().levels().flat_map(|it| it.pointers.iter().copied()).fold(0, add)
                 == pointers.fold(0, add)
@@ -278,5 +342,41 @@ impl<T: Items> Runs<T> {
     fn partition_point(&self, is_before: impl Fn(&Run<T>) -> bool) -> usize {
         let place = self.runs.binary_search_by(|run| 1.cmp(&if is_before(run) { 2 } else { 0 }));
         place.unwrap_or_else(|place| place)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::ahead::NewEntries;
+    use crate::{EdgeData, Handle, mix};
+
+    #[test]
+    fn the_agenda_finds_what_a_search_of_every_run_does_and_passes_over_most() {
+        let (mut all, mut looked_at) = (Runs::<NewEntries>::default(), 0);
+        for epoch in 1..400 {
+            // One feed is just ahead of the clock, and another far ahead.
+            let (before, after) = (10 * epoch, 10 * epoch + 10);
+            let mut times =
+                Vec::from_iter((0..8).map(|at| {
+                    after + 1 + (mix(epoch as u64 * 8 + at) % 15 + at % 2 * 1000) as Time
+                }));
+            times.sort_unstable();
+            let name = |run: &Run<_>, at| (run.epoch, at);
+            let each =
+                all.runs.iter().flat_map(|it| it.between(before, after).map(|at| name(it, at)));
+            assert!(all.due(before..=after).map(|(run, at)| name(run, at)).eq(each));
+            looked_at = looked_at.max(all.reached(before, after).len());
+
+            let edges = EdgeData { times, ..EdgeData::default() };
+            let entries = NewEntries { lists: vec![0; 8], neighbors: vec![Handle(0); 8], edges };
+            all.push(Epoch(epoch as u64), entries.into());
+            all.update_index(after);
+            if epoch % 70 == 0 {
+                all.forget(|_| Time::MIN, after - 100);
+            }
+            assert!(all.is_intact());
+        }
+        assert!(looked_at <= 4 && all.beyond(4000).count() >= 100, "{looked_at}");
     }
 }

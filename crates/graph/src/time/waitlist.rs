@@ -329,6 +329,6 @@ impl Waitlist {
                 / (items.len() as u64).max(1);
             Cost::new(bytes, due * Self::ITEM_BYTES, bytes)
         };
-        self.beyond(clock).map(of_run).sum()
+        self.reached(clock, until).into_iter().map(of_run).sum()
     }
 }

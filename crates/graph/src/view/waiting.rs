@@ -86,10 +86,22 @@ impl<'a> WaitingRows<'a> {
     /// The places of the slots for which [`WaitingRows::find`] may find a row. Those are read as of a step that
     /// begins after the clock, or their nodes are not yet created.
     fn doubtful(&self, slots: &[u32], times: &[Time]) -> Vec<usize> {
-        let (clock, may_be_unborn) = (self.view.when.clock, self.view.may_be_unborn());
-        let next_step = self.next_step();
-        let is_doubtful = |&at: &usize| times[at] >= next_step || may_be_unborn(slots[at], clock);
-        (0..slots.len()).filter(is_doubtful).collect()
+        const TOGETHER: usize = 32;
+        let (clock, least, next_step) =
+            (self.view.when.clock, self.view.least_unborn(), self.next_step());
+        let may_be_unborn =
+            |slot| slot >= least && self.view.times().creations().may_have(slot, clock);
+        let (mut places, chunks) = (Vec::new(), slots.chunks(TOGETHER).zip(times.chunks(TOGETHER)));
+        for (first, (slots, times)) in (0..).step_by(TOGETHER).zip(chunks) {
+            // Nearly always none is, which a loop without branches shows sooner.
+            let each = slots.iter().zip(times);
+            if each.clone().fold(false, |any, it| any | (*it.0 >= least) | (*it.1 >= next_step)) {
+                let are_doubtful =
+                    each.map(|(&slot, &time)| time >= next_step || may_be_unborn(slot));
+                places.extend((first..).zip(are_doubtful).filter_map(|it| it.1.then_some(it.0)));
+            }
+        }
+        places
     }
 
     fn search(&self, slots: &[u32], as_of: Option<&[Time]>, mut each: impl FnMut(usize, &'a Item)) {

@@ -160,7 +160,7 @@ async fn run(
     let mut previous: Option<(u64, Instant)> = None;
     let (mut leader, mut next_write) = (0, Instant::now());
     while let Some(batch) = gather(&mut queue, next_write).await {
-        if batch.iter().any(Waiting::is_write) && std::env::var_os("X_RIDE").is_none() {
+        if batch.iter().any(Waiting::is_write) {
             next_write = Instant::now() + NEXT_WRITE;
         }
         if queue.is_empty() {

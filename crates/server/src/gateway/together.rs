@@ -3,8 +3,8 @@
 //! A feed has one write in flight, so its writes are urgent. Each would then have [rounds](super::rounds) and an epoch to
 //! itself, which every replica must apply. Yet the clock moves only once all feeds have written. So while their writes
 //! overlap, those wait for each other. They leave as soon as every feed has one waiting, so feeds that are all catching up lose
-//! nothing. They leave in any case when twice the usual time of a write has passed since the last ones did, so no
-//! feed loses more than half of its calls. A feed that writes alone never waits. journal/feeds-together.md has the other designs.
+//! nothing. They leave in any case when twice the usual time of a write has passed since the last ones did, but no sooner than
+//! [`LEAST_INTERVAL`]. A feed that writes alone never waits. journal/feeds-together.md has the other designs.
 //!
 //! Writes that have left together are a [`Company`]. They meet again before each step that calls other servers, and then
 //! have a round at once. No feed can send more until they are done, so a gap between rounds would gather nothing.
@@ -19,6 +19,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 /// No write waits for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_millis(60);
+/// While some feed has yet to come, the others set out at most this often. Otherwise quicker writes would only make more epochs.
+const LEAST_INTERVAL: Duration = Duration::from_millis(40);
 /// A feed is expected for this long after its last write, and writes wait for this long after two have overlapped.
 /// Twice the usual time of a write is added.
 const MEMORY: Duration = Duration::from_millis(300);
@@ -112,7 +114,8 @@ impl State {
             return Arrival::Leaves(None);
         }
         self.overlapped = if self.writes > 1 { Some(now) } else { self.overlapped };
-        let due = self.departed.map_or(now, |it| it + 2 * self.usual).min(now + LONGEST_WAIT);
+        let interval = LEAST_INTERVAL.max(2 * self.usual);
+        let due = self.departed.map_or(now, |it| it + interval).min(now + LONGEST_WAIT);
         let is_alone = self.overlapped.is_none_or(|it| it + self.memory() <= now);
         if is_alone || due <= now || self.waiting.len() + 1 >= self.feeds.len() {
             return Arrival::Leaves(self.depart(now));
@@ -204,6 +207,7 @@ mod tests {
     async fn feeds_that_keep_up_share_their_departures() {
         let (writes, departures) = run(&[40; 4], true).await;
         assert!(writes.iter().all(|&it| it >= 98) && departures < 125, "{writes:?} {departures}");
+        assert!(run_with(WRITE / 4, &[40; 4], true).await.1 < 125);
         assert!(run(&[40; 4], false).await.1 >= 400);
     }
 

@@ -19,7 +19,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tonic::async_trait;
 
-use super::in_turn::InTurn;
 use super::share::Share;
 use super::{CatalogLink, Disk, Job};
 use crate::Space;
@@ -83,19 +82,6 @@ pub struct Threads;
 impl Disk for Threads {
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job) {
         run(bytes_per_s, || None, job).await;
-    }
-
-    async fn execute_in_turn(&self, job: Job) {
-        static JOBS: InTurn = InTurn::new();
-        if std::env::var_os("X_NOTURN").is_some() {
-            return self.execute(None, job).await;
-        }
-        let (done, ended) = oneshot::channel();
-        JOBS.run(move || drop(done.send(catch_unwind(AssertUnwindSafe(|| job(&mut |_| ()))))))
-            .await;
-        if let Ok(Err(panic)) = ended.await {
-            resume_unwind(panic);
-        }
     }
 
     async fn execute_compaction(&self, bytes_per_s: u64, job: Job) {

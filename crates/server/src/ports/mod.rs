@@ -4,7 +4,6 @@
 //! simulation in `tests/simulation` can replace these interfaces, and run the same code on one thread,
 //! repeatably from a random seed.
 
-mod in_turn;
 pub mod live;
 mod share;
 
@@ -120,10 +119,6 @@ pub type Job = Box<dyn FnOnce(&mut dyn FnMut(u64)) + Send>;
 pub trait Disk: Send + Sync {
     /// Runs a job to its end, at no more than `bytes_per_s` if that is given.
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job);
-    /// Runs a job to its end. It is likely to be short, and may first wait a moment for others of its kind.
-    async fn execute_in_turn(&self, job: Job) {
-        self.execute(None, job).await;
-    }
     /// Runs a job to its end, at a lower priority than reads.
     async fn execute_behind_reads(&self, job: Job);
     /// Runs a job at no more than `bytes_per_s`, and gives it a fixed share of the cores. It is in a hurry while it
@@ -152,16 +147,6 @@ impl dyn Disk {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         self.paced(None, |_| job()).await
-    }
-
-    /// Runs a job as [`Disk::execute_in_turn`] does.
-    pub(crate) async fn in_turn<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let (job, result) = with_result(|_| job());
-        self.execute_in_turn(job).await;
-        result.await
     }
 
     /// Runs a job that handles about this many `bytes`. Unless they are few, it has a lower priority

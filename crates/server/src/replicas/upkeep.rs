@@ -51,7 +51,6 @@ impl Replicas {
         };
         match slot.serving().is_none() && can_wait(self.ports.state()) {
             true => self.ports.disk.behind_reads(u32::MAX.into(), job).await,
-            false if slot.serving().is_some() => self.ports.disk.in_turn(job).await,
             false => self.ports.disk.run(job).await,
         }
     }
