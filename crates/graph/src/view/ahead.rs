@@ -4,7 +4,7 @@
 //! few, and their pointers are copied and sorted. A hub may have a million, so a list is *long* if any level has more than a few of its entries. It is described by
 //! the stretches of the levels that make it up. A read does that once, however many of its subgraphs reach the hub.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 
 use foldhash::HashMap;
@@ -29,9 +29,7 @@ pub(super) struct WaitingEntries<'a> {
     pub clock: Time,
     found: RefCell<Found>,
     /// The entries of the epoch's last runs, if the read is large. Finding any other run takes a walk through a tree.
-    last_runs: OnceCell<Vec<&'a NewEntries>>,
-    /// How many lists the read picks from.
-    lists: usize,
+    last_runs: Vec<&'a NewEntries>,
 }
 
 #[derive(Default)]
@@ -88,27 +86,14 @@ impl<'a> WaitingEntries<'a> {
             Vec::from_iter(all.index().levels_after(clock).filter(|it| it.runs[0] < runs));
         levels.reverse();
         let (found, last_runs) = Default::default();
-        (!levels.is_empty()).then_some(Self {
-            all,
-            levels,
-            runs,
-            clock,
-            found,
-            last_runs,
-            lists: 0,
-        })
+        (!levels.is_empty()).then_some(Self { all, levels, runs, clock, found, last_runs })
     }
 
     /// The same, for a read that picks from so many lists.
     pub fn for_picks(self, lists: usize) -> Self {
-        Self { lists, ..self }
-    }
-
-    #[cold]
-    fn find_last_runs(&self) -> Vec<&'a NewEntries> {
-        let first = self.all.count_by(self.clock).max(self.runs.saturating_sub(self.lists as u32));
+        let first = self.all.count_by(self.clock).max(self.runs.saturating_sub(lists as u32));
         let runs = self.all.from(first as usize).take(self.runs.saturating_sub(first) as usize);
-        runs.map(|run| &*run.items).collect()
+        Self { last_runs: runs.map(|run| &*run.items).collect(), ..self }
     }
 
     /// Finds the entries of up to [`BLOCK`] slots that have one of `times(at)`, and calls `each(at, numbers)` for
@@ -223,9 +208,8 @@ impl<'a> WaitingEntries<'a> {
             true => found.short[number as usize],
             false => self.in_stretches(&found.stretches, number),
         };
-        let last_runs = self.last_runs.get_or_init(|| self.find_last_runs());
-        let at = (pointer.run as usize + last_runs.len()).wrapping_sub(self.runs as usize);
-        let run = last_runs.get(at).copied();
+        let at = (pointer.run as usize + self.last_runs.len()).wrapping_sub(self.runs as usize);
+        let run = self.last_runs.get(at).copied();
         (run.unwrap_or_else(|| &self.all.run_of(pointer).items), pointer.at as usize)
     }
 }
