@@ -273,8 +273,10 @@ impl Gateway {
         let servers = self.ports().state().layout.servers.len();
         let may_wait = bytes <= small_write_bytes(servers) && call.priority == Priority::Normal;
         let bookmark = request.bookmark.as_ref().filter(|_| may_wait);
-        let mut trip =
-            OptionFuture::from(bookmark.map(|it| self.together.join(it.name.clone()))).await;
+        let mut trip = OptionFuture::from(
+            bookmark.map(|it| self.together.join(it.name.clone(), call.deadline)),
+        )
+        .await;
         let keeps_order =
             is_small && !is_urgent && request.bookmark.is_none() && !self.has_backlog();
         let place =

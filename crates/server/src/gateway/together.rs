@@ -3,8 +3,8 @@
 //! A feed has one write in flight, so its writes are urgent. Each would then have [rounds](super::rounds) and an epoch to
 //! itself, which every replica must apply. Yet the clock moves only once all feeds have written. So while their writes
 //! overlap, those wait for each other. They leave as soon as every feed has one waiting, so feeds that are all catching up lose
-//! nothing. They leave in any case when twice the usual time of a write has passed since the last ones did, but no sooner than
-//! [`LEAST_INTERVAL`]. A feed that writes alone never waits. journal/feeds-together.md has the other designs.
+//! nothing. A write leaves in any case when twice the time of its feed's last one has passed since any did, but no sooner than
+//! [`LEAST_INTERVAL`]. So a feed that is held up cannot slow one that is not. A feed that writes alone never waits. journal/feeds-together.md has the other designs.
 //!
 //! Writes that have left together are a [`Company`]. They meet again before each step that calls other servers, and then
 //! have a round at once. No feed can send more until they are done, so a gap between rounds would gather nothing.
@@ -17,15 +17,15 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-/// No write waits for longer than this.
+/// No write waits for longer than this, or than its feed's last one took. Feeds that have drifted apart need that to meet again.
 const LONGEST_WAIT: Duration = Duration::from_millis(60);
 /// While some feed has yet to come, the others set out at most this often. Otherwise quicker writes would only make more epochs.
 const LEAST_INTERVAL: Duration = Duration::from_millis(40);
 /// A feed is expected for this long after its last write, and writes wait for this long after two have overlapped.
-/// Twice the usual time of a write is added.
+/// Twice the time of that feed's last write is added.
 const MEMORY: Duration = Duration::from_millis(300);
 /// A slower write counts as taking this long.
-const LONGEST_USUAL: Duration = Duration::from_secs(1);
+const LONGEST_TRIP: Duration = Duration::from_secs(1);
 /// How long a write waits for the rest of its company before a step.
 const PATIENCE: Duration = Duration::from_millis(10);
 
@@ -66,8 +66,8 @@ pub(super) struct Together(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// When each feed's last write was acknowledged.
-    feeds: BTreeMap<String, Instant>,
+    /// When each feed's last write was acknowledged, and how long after it had left.
+    feeds: BTreeMap<String, (Instant, Duration)>,
     /// When those that had stopped were last forgotten.
     tidied: Option<Instant>,
     waiting: Vec<oneshot::Sender<Company>>,
@@ -75,8 +75,6 @@ struct State {
     writes: usize,
     overlapped: Option<Instant>,
     departed: Option<Instant>,
-    /// A moving average of how long a write takes once it has left.
-    usual: Duration,
 }
 
 /// One write, until this is dropped.
@@ -104,19 +102,14 @@ impl State {
         Some(company)
     }
 
-    fn memory(&self) -> Duration {
-        MEMORY + 2 * self.usual
-    }
-
-    fn arrive(&mut self, bookmark: &str, now: Instant) -> Arrival {
+    fn arrive(&mut self, bookmark: &str, now: Instant, deadline: Instant) -> Arrival {
         self.writes += 1;
-        if !self.feeds.contains_key(bookmark) {
-            return Arrival::Leaves(None);
-        }
+        let Some(&(_, took)) = self.feeds.get(bookmark) else { return Arrival::Leaves(None) };
         self.overlapped = if self.writes > 1 { Some(now) } else { self.overlapped };
-        let interval = LEAST_INTERVAL.max(2 * self.usual);
-        let due = self.departed.map_or(now, |it| it + interval).min(now + LONGEST_WAIT);
-        let is_alone = self.overlapped.is_none_or(|it| it + self.memory() <= now);
+        let interval = LEAST_INTERVAL.max(2 * took);
+        let longest = LONGEST_WAIT.max(took).min(deadline.saturating_duration_since(now) / 8);
+        let due = self.departed.map_or(now, |it| it + interval).min(now + longest);
+        let is_alone = self.overlapped.is_none_or(|it| it + MEMORY + 2 * took <= now);
         if is_alone || due <= now || self.waiting.len() + 1 >= self.feeds.len() {
             return Arrival::Leaves(self.depart(now));
         }
@@ -127,9 +120,9 @@ impl State {
 }
 
 impl Together {
-    /// Waits until a write that moves this bookmark may set out.
-    pub async fn join(&self, bookmark: String) -> Trip<'_> {
-        let arrival = self.0.lock().arrive(&bookmark, Instant::now());
+    /// Waits until a write that moves this bookmark may set out, but only for a small part of the time that it has left.
+    pub async fn join(&self, bookmark: String, deadline: Instant) -> Trip<'_> {
+        let arrival = self.0.lock().arrive(&bookmark, Instant::now(), deadline);
         let mut trip = Trip { together: self, bookmark, began: Instant::now(), company: None };
         trip.company = match arrival {
             Arrival::Leaves(company) => company,
@@ -150,13 +143,14 @@ impl Trip<'_> {
     /// Notes that the write has been acknowledged by a graph that has feeds.
     pub fn end_as_feed(mut self) {
         let (mut state, now) = (self.together.0.lock(), Instant::now());
-        state.usual = (7 * state.usual + (now - self.began).min(LONGEST_USUAL)) / 8;
         if state.tidied.is_none_or(|it| it + LONGEST_WAIT <= now) {
-            let memory = state.memory();
-            state.feeds.retain(|_, last| now < *last + memory);
+            state.feeds.retain(|_, &mut (last, took)| now < last + MEMORY + 2 * took);
             state.tidied = Some(now);
         }
-        state.feeds.insert(std::mem::take(&mut self.bookmark), now);
+        state.feeds.insert(
+            std::mem::take(&mut self.bookmark),
+            (now, (now - self.began).min(LONGEST_TRIP)),
+        );
     }
 }
 
@@ -191,7 +185,7 @@ mod tests {
             let (mut due, mut writes) = (start + Duration::from_millis(7 * number), 0);
             while Instant::now() < start + RUN {
                 sleep_until(due).await;
-                let trip = together.join(number.to_string()).await;
+                let trip = together.join(number.to_string(), start + 2 * RUN).await;
                 departures.lock().insert(Instant::now());
                 sleep(write).await;
                 are_feeds.then(|| trip.end_as_feed());
@@ -207,7 +201,7 @@ mod tests {
     async fn feeds_that_keep_up_share_their_departures() {
         let (writes, departures) = run(&[40; 4], true).await;
         assert!(writes.iter().all(|&it| it >= 98) && departures < 125, "{writes:?} {departures}");
-        assert!(run_with(WRITE / 4, &[40; 4], true).await.1 < 125);
+        assert!(run_with(WRITE / 2, &[40; 4], true).await.1 < 125);
         assert!(run(&[40; 4], false).await.1 >= 400);
     }
 
@@ -219,9 +213,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn feeds_stay_together_when_writes_take_longer_than_any_may_wait() {
+    async fn feeds_come_together_when_writes_are_slow() {
         let (writes, departures) = run_with(10 * WRITE, &[0; 4], true).await;
-        assert!(writes.iter().all(|&it| it >= 19) && departures < 35, "{writes:?} {departures}");
+        assert!(writes.iter().all(|&it| it >= 17) && departures < 28, "{writes:?} {departures}");
     }
 
     #[tokio::test(start_paused = true)]
@@ -248,7 +242,7 @@ mod tests {
     async fn a_writer_that_takes_the_feeds_in_turn_never_waits() {
         let (together, start) = (Together::default(), Instant::now());
         for number in 0..100 {
-            let trip = together.join((number % 4).to_string()).await;
+            let trip = together.join((number % 4).to_string(), start + RUN).await;
             sleep(WRITE).await;
             trip.end_as_feed();
         }
