@@ -212,7 +212,7 @@ async fn gather(queue: &mut mpsc::Receiver<Waiting>, next_write: Instant) -> Opt
     let (mut batch, mut bytes, mut rows, mut next) = (Vec::new(), 0, 0, Some(first?));
     let mut is_due = false;
     while let Some(waiting) = next {
-        if !is_due && !(waiting.can_wait() && Instant::now() < next_write) {
+        if !is_due && (!waiting.can_wait() || Instant::now() >= next_write) {
             is_due = true;
             if was_idle && !waiting.is_express() {
                 sleep(STRAGGLERS).await;
