@@ -25,6 +25,16 @@ pub fn fetch_all<T>(items: &[T]) {
         .for_each(|at| prefetch_index(items, at));
 }
 
+/// Starts to fetch as much again as a short slice has, from some way after it. It is for one of several loops that take
+/// turns, each of which goes on where it left off.
+#[inline(always)]
+pub fn fetch_following<T>(items: &[T]) {
+    let (bytes, start) = (size_of_val(items).min(4 * AHEAD_BYTES), items.as_ptr().cast::<u8>());
+    for at in (0..bytes).step_by(LINE_BYTES) {
+        crate::copy::prefetch(start.wrapping_add(bytes.max(AHEAD_BYTES / 2) + at));
+    }
+}
+
 /// The items, each fetched before it is wanted.
 #[inline(always)]
 pub fn fetched_ahead<T: Copy>(items: &[T]) -> impl ExactSizeIterator<Item = T> {
