@@ -64,7 +64,7 @@ The last row is from profiles, scaled by the stages that did not change. The 29 
 So AVX-512 always codes, and AVX2 does so only for a server that is not at a loopback address. Processors with neither never do.
 
 **With AVX2, a fast link may therefore cost up to 7% more CPU.** Such processors have a slower cipher, which should repay a part of that, but we had none to measure on. We found no sign of a slow link that we could trust.
-Sockets also block when cores are short, and a tunnel's CPU cannot be seen from inside a machine. A wrong "fast" would cost 17% where it hurts most.
+Sockets also block when cores are short, and a tunnel's CPU cannot be seen from inside a machine. A fast card proves nothing, since eight trainers can fill 200 Gbit/s. A wrong "fast" would cost 17% where it hurts most.
 
 ## What gained nothing
 

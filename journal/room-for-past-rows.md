@@ -64,6 +64,8 @@ These are single profiles of U8 on 600,000 nodes with a cache of 6%, on a busy m
 
 With repeats counted, both gave 156.2 MB for 14 ms. In the first two rows four trainers pooled their caches. **Our wrong guess** was that a favoured group alone would gain on a fast link too. Its questions cost what its hits saved.
 
+With 64 partitions, 500,000 nodes and another seed, 12% came from the cache in place of 5%, where 13% is ideal. At home, with a cache of 2%, it was 31% and 30%. Those runs were too short to show the round that is saved.
+
 ## What stands in the way
 
 A merchant has about 13 versions in 15 days, and each doubling of the room gives only another ninth of the merchants' rows. Halving the bookkeeping would give 4% more hits.
