@@ -45,6 +45,7 @@
 //! | 440 | admission and turns | 450 | room for what is ahead of the clock |
 //! | 460 | owners of erasures; strings within writes | 470 | listings and erased nodes in loaders |
 //! | 500 | coded exponents, and packed numbers of subgraphs | | |
+//! | 530 | erasures across swaps and restores; late writers; removals that outlast their nodes | | |
 
 use std::fmt;
 use std::sync::LazyLock;
