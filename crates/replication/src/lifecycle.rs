@@ -17,7 +17,7 @@ use crate::network::Peers;
 use crate::report::{self, make_durable, wait_because};
 use crate::store::{Applier, Identity, Record};
 use crate::timing::{
-    ELECTION_MAX, ELECTION_MIN, HEARTBEAT, LEADERLESS, RETRY, SILENCE, SLOW_RETRY, SPARED_HEARTBEAT,
+    ELECTION_MAX, ELECTION_MIN, HEARTBEAT, LEADERLESS, RETRY, SILENCE, SLOW_RETRY,
 };
 use crate::types::{MemberId, Metrics};
 use crate::wire::{Admission, Response};
@@ -113,7 +113,6 @@ async fn start_raft(member: &Arc<Member>) -> Result<Raft, String> {
     let snapshot_every = member.config.snapshot_every_entries.max(1);
     let config = openraft::Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
-        heartbeat_min_interval: Some(SPARED_HEARTBEAT.as_millis() as u64),
         election_timeout_min: ELECTION_MIN.as_millis() as u64,
         election_timeout_max: ELECTION_MAX.as_millis() as u64,
         backoff: Some("50ms 100ms 200ms ...200ms".into()),

@@ -2,7 +2,7 @@
 //!
 //! Safety depends on none of them. A follower runs for election 0.8 to 1 s after it last heard from its
 //! leader (it trusts the leader for `ELECTION_MAX`, and then waits for a random timeout), and only if a
-//! majority has not heard from the leader either. So a busy machine can miss six heartbeats in a row
+//! majority has not heard from the leader either. So a busy machine can miss seven heartbeats in a row
 //! without causing an election.
 
 use std::time::Duration;
@@ -12,8 +12,6 @@ const fn ms(milliseconds: u64) -> Duration {
 }
 
 pub const HEARTBEAT: Duration = ms(100);
-/// A follower gets no heartbeat if it has answered a call that was made less than this long ago.
-pub const SPARED_HEARTBEAT: Duration = ms(70);
 pub const ELECTION_MIN: Duration = ms(300);
 pub const ELECTION_MAX: Duration = ms(500);
 
