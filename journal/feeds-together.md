@@ -30,7 +30,7 @@ Each of the 100 writes a second then had its own rounds, its own entry in Raft a
 | **Feeds that overlap wait for each other.** | They leave once all have come, or after twice the usual time of a write. |
 
 Only the last was built (`gateway/together.rs`). The clock needs all feeds anyway, so it loses little by this.
-**The price** is that a feed which catches up in small calls, while the others keep their pace, gets as few as half its calls. A write may wait up to 60 ms longer. Writes over 256 KiB, those of another priority and clusters of over 24 servers are as before.
+**The price** is that a feed which catches up in small calls, while the others keep their pace, gets as few as half its calls. A write may wait up to 60 ms longer. Writes over 256 KiB, those of another priority and clusters of over 24 servers were as before. [Larger clusters followed](cheap-epochs.md).
 
 ## Live batches beside a feed that lags
 

@@ -33,7 +33,7 @@ Times in ns are from `benches/replay.rs`, with both builds on one core at once. 
 ## The first version
 
 Reads are not why M was slower over sockets. Both builds ran at once on the same four cores, with a million nodes and no writes. Reading took 74 ms of CPU a batch in `aad1a64`, and 66 now.
-With 50,000 edges a second, the first version kept its 21 batches a second and ours fell from 26 to 13. That was once each, on cores that other work shared, so it says only that the difference is in the writes.
+With 50,000 edges a second, the first version kept its 21 batches a second and ours fell from 26 to 13. That was once each, on cores that other work shared, so we took the difference to be in the writes. [It is not](cheap-epochs.md#m-against-the-first-version).
 
 ## Beside PyG
 
