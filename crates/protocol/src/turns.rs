@@ -15,8 +15,9 @@ use std::time::Duration;
 
 /// How often a server tells a waiting client its standing, and a client that has a turn says that it is alive.
 pub const STANDING_EVERY: Duration = Duration::from_millis(500);
-/// A batch should take at most this share of its timeout, which leaves the rest for faults.
-const FAIR_SHARE: f32 = 0.2;
+/// A batch should take at most this share of its timeout, which leaves the rest for faults. With a fifth, a job
+/// that merely fills its cluster had to queue.
+const FAIR_SHARE: f32 = 1.0 / 3.0;
 /// A batch that takes more than this share is slow, even if no batch like it has been faster.
 const MOST_SHARE: f32 = 0.6;
 /// No batch that took less than this is slow. A client with a tiny timeout must not throttle the others.

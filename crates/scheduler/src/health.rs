@@ -147,7 +147,7 @@ struct Record {
     silences: u32,
     /// When it last did.
     answered_at: Option<Instant>,
-    /// A moving average of the number of calls under way at the server, as its replies report.
+    /// The number of calls under way at the server, as of its last reply. An average would be older still.
     busy: f32,
     /// How much longer than usual its large answers took (1 means twice as long), and when the last came.
     slowness: Option<(f32, Instant)>,
@@ -218,7 +218,12 @@ impl Health {
 
     /// Whether a server is being avoided, and has not answered in good time since.
     pub(crate) fn is_struggling(&self, server: ServerId, now: Instant) -> bool {
-        self.avoids(server, now) && self.servers.get(&server).is_some_and(|it| it.strikes > 0)
+        self.avoids(server, now) && self.has_failed(server)
+    }
+
+    /// Whether a server has failed, and has not answered in good time since.
+    pub(crate) fn has_failed(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|it| it.strikes > 0)
     }
 
     /// Where a server is.
@@ -377,7 +382,7 @@ impl Health {
         self.credit.earn();
         let record = self.servers.entry(server).or_default();
         record.strikes = 0;
-        record.busy += (busy as f32 - record.busy) / 2.0;
+        record.busy = busy as f32;
     }
 
     /// Records that a server was unreachable, slow or behind.

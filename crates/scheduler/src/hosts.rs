@@ -14,16 +14,23 @@ use shoal_protocol::urgency::Pace;
 /// The weight of one batch in a client's own pace.
 const GAIN: f32 = 0.25;
 /// Work on a server counts as more costly the slower its host's trainers are. The factor, its *price*,
-/// is the host's time for each node over the mean of all hosts, to this power.
-const STEEPNESS: f32 = 4.0;
+/// is the host's time for each node over the mean of all hosts, to this power. A pace is a few batches old,
+/// so with a higher power the hosts take turns at being overloaded.
+const STEEPNESS: f32 = 2.0;
 /// The bounds on the natural logarithm of that price. They are narrow enough that a server which is
 /// itself slow still costs more than one whose trainers are only behind.
 const LOG_PRICES: (f32, f32) = (-1.0, 2.0);
+
+/// A host's pace is remembered for at least this many of the client's batches. A server that is spared sends no news, and
+/// would otherwise get its full share of every long batch.
+const KEPT_FOR_BATCHES: u32 = 8;
 
 /// The pace of this client, and of the trainers on each server's host.
 #[derive(Default)]
 pub struct Hosts {
     own_pace: Option<f32>,
+    /// How long this client's last large batch took.
+    last_batch: Duration,
     /// The logarithm of each host's pace, and when it was heard.
     log_paces: BTreeMap<ServerId, (f32, Instant)>,
     /// The mean of those, as of the last reply.
@@ -39,6 +46,7 @@ impl Hosts {
         let pace = took.as_nanos() as f32 / nodes as f32;
         let mean = self.own_pace.get_or_insert(pace);
         *mean += GAIN * (pace - *mean);
+        self.last_batch = took;
     }
 
     /// Records the pace of a server's host, as given in that server's reply.
@@ -47,7 +55,8 @@ impl Hosts {
             Some(Pace(pace)) => self.log_paces.insert(server, ((pace.max(1) as f32).ln(), now)),
             None => self.log_paces.remove(&server),
         };
-        self.log_paces.retain(|_, (_, then)| now.saturating_duration_since(*then) < Pace::KEPT_FOR);
+        let kept_for = Pace::KEPT_FOR.max(self.last_batch * KEPT_FOR_BATCHES);
+        self.log_paces.retain(|_, (_, then)| now.saturating_duration_since(*then) < kept_for);
         let sum: f32 = self.log_paces.values().map(|it| it.0).sum();
         self.mean = sum / self.log_paces.len().max(1) as f32;
     }
@@ -70,8 +79,21 @@ mod tests {
             hosts.observe(ServerId(id), pace.map(Pace), now);
         }
         let [behind, ahead, alone] = [0, 1, 3].map(|id| hosts.price(ServerId(id)));
-        assert!(behind > 2.0 && ahead < 1.0 && alone == 1.0, "{behind}, {ahead}, {alone}");
+        assert!(behind > 1.7 && ahead < 1.0 && alone == 1.0, "{behind}, {ahead}, {alone}");
         hosts.observe(ServerId(1), Some(Pace(1000)), now + Pace::KEPT_FOR);
         assert_eq!(hosts.price(ServerId(0)), 1.0);
+    }
+
+    #[test]
+    fn a_host_that_is_behind_stays_dear_for_several_long_batches() {
+        let (mut hosts, now, batch) = (Hosts::default(), Instant::now(), Duration::from_secs(4));
+        hosts.delivered(1 << 20, batch);
+        hosts.observe(ServerId(0), Some(Pace(8000)), now);
+        let mut price_after = |batches| {
+            hosts.observe(ServerId(1), Some(Pace(4000)), now + batch * batches);
+            hosts.price(ServerId(0))
+        };
+        assert!(price_after(KEPT_FOR_BATCHES - 1) > 1.5);
+        assert_eq!(price_after(KEPT_FOR_BATCHES), 1.0);
     }
 }

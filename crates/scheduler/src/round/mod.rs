@@ -13,9 +13,10 @@
 //! delivers the next one, and a call that others have overtaken is cancelled.
 //!
 //! The round does no I/O: its caller, the *driver*, does. This file has the round's state and its main
-//! loop. `dispatch` decides what to send, `replies` takes what comes back, and `timeout` explains a
-//! round that ran out of time.
+//! loop. `dispatch` decides what to send, `backlog` keeps the choice of replicas open for what must
+//! wait, `replies` takes what comes back, and `timeout` explains a round that ran out of time.
 
+mod backlog;
 mod dispatch;
 mod lost;
 mod narrowing;
@@ -250,6 +251,8 @@ pub struct Round {
     planned: VecDeque<Planned>,
     calls: Vec<Call>,
     calls_finished: usize,
+    /// How many had finished when the [`backlog`] was last planned.
+    finished_at_plan: usize,
     /// The partitions for which too few replicas had confirmed the epoch, when the round last checked.
     unconfirmed: Vec<PartitionId>,
     roll_call: RollCall,
@@ -287,6 +290,7 @@ impl Round {
             planned: VecDeque::new(),
             calls: Vec::new(),
             calls_finished: 0,
+            finished_at_plan: 0,
             unconfirmed: Vec::new(),
             roll_call: RollCall::default(),
             setbacks: HashMap::default(),
@@ -316,7 +320,7 @@ impl Round {
         (self.step, self.goal, self.explores) = (step, goal, explores);
         (self.began, self.deadline) = (now, self.terms.limits.deadline);
         (self.next_plan, self.next_map_check) = (now, now + dispatch::MAP_CHECK_EVERY);
-        (self.calls_finished, self.roll_call) = Default::default();
+        (self.calls_finished, self.finished_at_plan, self.roll_call) = Default::default();
         self.planned.clear();
         self.unconfirmed.clear();
         self.setbacks.clear();
