@@ -5,8 +5,8 @@ usage.py import FOLDER IMPORTER.log   the stages of an import
 usage.py run FOLDER LABEL.json        the phases of a run of `shoal bench`
 usage.py table FOLDER LABEL.json...   a row for each phase of those runs
 
-FOLDER has every machine's record, named after its host. The importer needs SHOAL_LOG=info,shoal_cli=debug.
-The machines' clocks must agree.
+FOLDER has every machine's record, named after its host, and the machines' clocks must agree.
+The importer needs SHOAL_LOG=info,shoal_cli=debug.
 """
 
 import bisect
