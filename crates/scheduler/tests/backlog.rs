@@ -44,16 +44,16 @@ fn calls(
             Action::Wait(_) => {
                 let (server, asks) = in_flight.pop_front().expect("the round waits for a call");
                 for ask in &asks {
-                    read.round().chunk(server, ask.partition, |_| Ok(())).unwrap();
+                    read.round().chunk(server, ask.partition, |_| Ok(())).expect("a chunk is due");
                 }
                 let own = (0..partitions).filter(|&at| replicas(at).contains(&server));
                 let held = own.map(|at| (PartitionId(at), Epoch::IMPORT)).collect();
                 let report = Report { server, held, busy: busy(server), ..Report::default() };
-                read.round().finished(server, &report, cx).unwrap();
+                read.round().finished(server, &report, cx).expect("all chunks have come");
                 ended.extend((!asks.is_empty()).then_some((server, asks)));
             }
             Action::Finish(outcome) => {
-                outcome.unwrap();
+                outcome.expect("no server fails");
                 let mut asked =
                     Vec::from_iter(ended.iter().flat_map(|it| &it.1).map(|it| it.partition.0));
                 asked.sort_unstable();
