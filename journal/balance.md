@@ -6,7 +6,7 @@
 
 **The result.** In a simulation, slow hosts cost almost nothing more than the barrier itself: 75% against 77% with equal hosts, and 44% without balance. Over capped links on one busy machine, 54% became 64% and 74%. The target of 80% was not reached there.
 
-Later runs on separate machines led to [a tolerance](slowest-trainer.md#balance-moved-seeds-for-no-reason), which the figures here do not include.
+Later runs on separate machines led to [a tolerance](slowest-trainer.md#balance-moved-seeds-for-no-reason), and to [a quicker policy](tail.md#balance), which the figures here do not include.
 
 ## Which seeds move
 

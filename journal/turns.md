@@ -56,4 +56,4 @@ So all clients now ask the first server of the roster that answers, and reads st
 | A holder shows twice a second that it is alive. | That is evidence of a frozen trainer, where an idle server was a guess. |
 | A turn's connection is used again. | Each batch had cost two handshakes. |
 
-Until `shoal upgrade`, a client asks any one server.
+Until `shoal upgrade`, a client asks any one server. [The fair time and the growth have since been raised](tail.md#turns).
