@@ -52,7 +52,7 @@ With a server cut off, the p99 at first rose from 162 to 197 ms, because a late 
 | ignoring the counts, or a window of 15 calls, and no late choice | 62.7, 73.9 | 64.6 |
 | hedging a crawling call by the time that it has left | 89.2 | 88.1 |
 
-The branch `tail-switches` has most of these behind variables of the environment. **A wrong guess:** the first series showed collapses to a third of the rate, which we took for the herd. The simulator kept epochs for only 6 s, so slow batches started again.
+Commit `61b964d8`, on the branch `tail-switches`, has most of these behind variables of the environment. **A wrong guess:** the first series showed collapses to a third of the rate, which we took for the herd. The simulator kept epochs for only 6 s, so slow batches started again.
 
 ## Balance
 
