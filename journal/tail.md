@@ -40,7 +40,7 @@ These runs have a barrier, no turns, and a slow host that loses 57%, so that it 
 The late choice then applied to large hops too. For rows alone the fourth row had 84.7, with 27 fewer calls and 1.2 hedges, so that is what was kept. The fourth power made hosts take turns: on equal hosts, no sparing at all gave 90.5, and that power 83.8.
 
 Of the standard scenarios, with one seed each, `production` rose from 459 to 495 batches a second, and its busiest server fell from 1.10 to 1.02. `cold` rose from 88 to 135, and `few-trainers` fell from 63.0 to 61.3. The others moved by −1 to 4%, with up to 12% more calls.
-With a server cut off, the p99 at first rose from 162 to 197 ms, because a late plan gave that server its next chance at the end of a round. Late plans now pass over a server that has failed.
+With a server cut off, the p99 at first rose from 162 to 197 ms, because a late plan gave that server its next chance at the end of a round. Late plans now pass over a server that has failed, which gave 163.
 
 | also tried, in earlier series of the same kind | batches/s | beside |
 | --- | --- | --- |
