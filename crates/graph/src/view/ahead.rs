@@ -104,6 +104,10 @@ impl<'a> WaitingEntries<'a> {
         times: impl Fn(usize) -> RangeInclusive<Time>,
         mut each: impl FnMut(usize, Range<u32>),
     ) {
+        // A subgraph's lists come together, and most subgraphs are of the past.
+        if (0..slots.len()).all(|at| *times(at).end() <= self.clock) {
+            return;
+        }
         let found = &mut *self.found.borrow_mut();
         let (mut keys, mut bounds) = ([0; BLOCK], [(0, 0); BLOCK]);
         let (mut origins, mut count) = ([0; BLOCK], 0);
