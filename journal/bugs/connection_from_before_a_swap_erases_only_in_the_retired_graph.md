@@ -8,7 +8,7 @@
 
 **Cause.** A graph that was swapped out refuses writes, which tells a writer to connect again. It must take erasures.
 
-**Fix.** The reply says whether the graph has been swapped out. The client then looks up its name, and erases in that graph too, if a swap has proved it to be a copy. It spares a node that was erased there and created anew, but only while the retired graph still had the old one. The first version always did, and a tester found that a customer who came back could then never be erased through that connection. If the swap was forced, the same id may mean another node, so the call raises.
+**Fix.** The reply says whether the graph has been swapped out. The client then looks up its name, and erases in that graph too, if a swap has proved it to be a copy. It spares a node that was erased there and created anew, but only while the retired graph still had the old one. The first version always did, and a tester found that a customer who came back could then never be erased through that connection. In any other graph the same id may mean another node, so the call raises. The first version trusted every swap without `--force`, and a tester showed that it then destroyed a node of an unrelated graph, since any graph may replace one that has had no write. It now compares their origins too.
 
 Always raising was the other choice. It would have stopped a program that follows the manual, and erases first through its old connection and then through a new one.
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
-use shoal_protocol::bookmarks::all_of;
+use shoal_protocol::bookmarks::{ORIGIN, all_of};
 use shoal_protocol::limits::MAX_ERASED_IDS;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::version::Level;
@@ -111,7 +111,16 @@ impl Client {
         let own = self.cluster.schema.graph;
         if heir.cluster.schema.graph == own {
             return Ok(None);
-        } else if heir.bookmark(&all_of(own), &deadline.rest())?.is_empty() {
+        }
+        let origin = |client: &Self| {
+            let noted = client.bookmark(ORIGIN, &deadline.rest())?;
+            let id = client.cluster.schema.graph.to_string();
+            Ok::<_, Error>(if noted.is_empty() { id.into_bytes() } else { noted })
+        };
+        // Any graph may replace one that has had no write, and its ids may mean other nodes.
+        if heir.bookmark(&all_of(own), &deadline.rest())?.is_empty()
+            || origin(self)? != origin(&heir)?
+        {
             return Err(Error::InvalidArgument(format!(
                 "the nodes are hidden only in a graph that has been swapped out. {:?} is now the name of another, which is \
                  not proved to be its copy and may still have them: connect again, and erase them there too",

@@ -259,11 +259,12 @@ def test_a_connection_from_before_a_swap_erases_in_both_graphs(servers):
     assert payers() == [["di"], ["cy", "di"]]
 
 
-def test_it_erases_nothing_in_a_graph_that_is_not_proved_to_be_a_copy(servers):
+@pytest.mark.parametrize("force", [[], ["--force"]])
+def test_it_erases_nothing_in_a_graph_that_is_not_proved_to_be_a_copy(servers, force):
     cluster, edges = servers(1).up(), {"src": [1, 2], "dst": [3, 3]}
     old = imported(cluster, None, edges)
     imported(cluster, None, edges, name="other")
-    cluster.must("swap", "--force", "default", "other")
+    cluster.must("swap", *force, "default", "other")
     with pytest.raises(shoal.InvalidArgument, match="hidden only in a graph that has been swapped"):
         old.erase([1], wait=False)
     assert [newest(cluster, name).num_nodes for name in ("other", "default")] == [2, 3]
