@@ -112,6 +112,10 @@ in the history, at the commit that its entry names.
 | [serving-u](serving-u.md) | Where the servers' time goes in a typed and timed batch, what was cut, and what stands in the way. |
 | [flat-picks](flat-picks.md) | A block's picks are one flat list, a trainer's cores get their connections, and what gained nothing in the transport. |
 | [short-times](short-times.md) | A draw's times travel short, new connections use tables, and what else a read could still spare. |
+| [runs-and-rows](runs-and-rows.md) | A read of the past searches stripes and segments alike, and rows are prefetched as they are copied. |
+| [coded-exponents](coded-exponents.md) | Fewer bytes for a batch of 8-bit rows: a short code for exponents, packed requests, and full packets. |
+| [room-for-past-rows](room-for-past-rows.md) | Which past rows a cache should keep: a favoured group, and a place for each popular node and day. |
+| [cheap-epochs](cheap-epochs.md) | Feeds' writes wait for no timer and ask for no count. An epoch's CPU is spread over calls and wake-ups. |
 | [fixed-costs](fixed-costs.md) | Sealing and merging cost in proportion to the entries that they move. |
 | [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |

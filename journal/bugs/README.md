@@ -9,18 +9,16 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [erased_link_of_a_node_imported_with_a_time_stays_in_files](erased_link_of_a_node_imported_with_a_time_stays_in_files.md) | The erased link of a node that was imported with a time stays in the files (fixed in part) | no |
+| [ranks_that_are_given_rank_skip_seeds_after_a_swap](ranks_that_are_given_rank_skip_seeds_after_a_swap.md) | Ranks that were given `rank=` skipped seeds after a swap (fixed in part) | no |
+| [workers_of_another_data_loader_keep_an_erased_node](workers_of_another_data_loader_keep_an_erased_node.md) | The workers of another `DataLoader` hand over an erased node | no |
 | [copy_stores_an_erased_string_for_a_refused_write](copy_stores_an_erased_string_for_a_refused_write.md) | A copy stores an erased string for a write that would create its node, and is refused | no |
 | [cut_into_writes_decides_whether_a_row_is_dropped](cut_into_writes_decides_whether_a_row_is_dropped.md) | How records are cut into writes decides whether a node is dropped | no |
-| [erased_link_of_a_node_imported_with_a_time_stays_in_files](erased_link_of_a_node_imported_with_a_time_stays_in_files.md) | The erased link of a node that was imported with a time stays in the files | no |
 | [exports_of_formats_11_and_12_are_not_whole](exports_of_formats_11_and_12_are_not_whole.md) | Some exports of formats 11 and 12 import as another graph | no |
 | [follower_is_over_ten_seconds_behind_on_starved_cores](follower_is_over_ten_seconds_behind_on_starved_cores.md) | A follower is more than ten seconds behind on starved cores | no |
 | [loop_of_one_batch_counts_as_a_look](loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look (fixed in part) | no |
 | [merged_relation_takes_no_removal_with_feeds](merged_relation_takes_no_removal_with_feeds.md) | A relation that merges repeats takes no removal while the graph has feeds | no |
-| [ranks_that_are_given_rank_skip_seeds_after_a_swap](ranks_that_are_given_rank_skip_seeds_after_a_swap.md) | Ranks that were given `rank=` skipped seeds after a swap (fixed in part) | no |
-| [removal_misses_a_late_edge_that_creates_its_idle_node_anew](removal_misses_a_late_edge_that_creates_its_idle_node_anew.md) | A removal misses a late edge that creates its idle node anew | no |
 | [some_work_takes_more_memory_than_it_reserves](some_work_takes_more_memory_than_it_reserves.md) | Some work takes more memory than it reserves | no |
-| [swap_passes_a_copy_in_which_a_reversal_tied_the_other_way](swap_passes_a_copy_in_which_a_reversal_tied_the_other_way.md) | A swap passes a copy in which a reversal tied the other way | no |
-| [swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises](swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises.md) | A swap passes once a feed that was late is declared in the copy | no |
 | [writes_wait_while_the_leader_loses_packets](writes_wait_while_the_leader_loses_packets.md) | Writes can wait for over three seconds while the leader loses many packets (fixed in part) | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
@@ -46,6 +44,16 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [connection_from_before_a_swap_erases_only_in_the_retired_graph](connection_from_before_a_swap_erases_only_in_the_retired_graph.md) | A connection from before a swap erased only in the retired graph | no |
+| [copy_of_a_copy_forgets_a_late_feed](copy_of_a_copy_forgets_a_late_feed.md) | A copy of a copy forgot that a feed was late in the first | no |
+| [erasure_that_a_swap_overtakes_leaves_the_node_in_service](erasure_that_a_swap_overtakes_leaves_the_node_in_service.md) | An erasure that a swap overtook left the node in service, and said nothing | no |
+| [grpc_removal_takes_integers_that_no_string_has](grpc_removal_takes_integers_that_no_string_has.md) | gRPC acknowledged a removal between integers that no string has | no |
+| [rank_gets_empty_batches_after_erasures](rank_gets_empty_batches_after_erasures.md) | A rank got empty batches after erasures | no |
+| [removal_misses_a_late_edge_that_creates_its_idle_node_anew](removal_misses_a_late_edge_that_creates_its_idle_node_anew.md) | A removal missed a late edge that created its idle node anew | no |
+| [restore_from_disks_undoes_half_an_erasure](restore_from_disks_undoes_half_an_erasure.md) | A restore from disks undid an erasure in the graph, and not in its strings | no |
+| [swap_passes_a_copy_in_which_a_reversal_tied_the_other_way](swap_passes_a_copy_in_which_a_reversal_tied_the_other_way.md) | A swap passed a copy in which a reversal tied the other way | no |
+| [swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises](swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises.md) | A swap passed once a feed that was late was declared in the copy | no |
+| [swap_passes_while_an_erasure_is_between_steps](swap_passes_while_an_erasure_is_between_steps.md) | A swap passed while an erasure was between two steps | no |
 | [backfill_replaces_a_current_row_that_had_no_time](backfill_replaces_a_current_row_that_had_no_time.md) | A backfill replaced a current row that had no time | briefly |
 | [backup_after_an_erasure_makes_clean_servers_unready](backup_after_an_erasure_makes_clean_servers_unready.md) | A backup after an erasure made clean servers unready | briefly |
 | [backup_copies_another_clusters_graph_from_a_reused_address](backup_copies_another_clusters_graph_from_a_reused_address.md) | A backup copied another cluster's graph from a reused address | briefly |
@@ -75,7 +83,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [erasure_does_not_wait_for_queued_records_of_the_latest_time](erasure_does_not_wait_for_queued_records_of_the_latest_time.md) | An erasure did not wait for queued records of the latest time | briefly |
 | [erasure_hides_an_innocent_link_of_a_merged_relation](erasure_hides_an_innocent_link_of_a_merged_relation.md) | An erasure hid another account's link, in a relation that merges repeats | briefly |
 | [erasure_takes_a_minute_after_a_backup_that_has_finished](erasure_takes_a_minute_after_a_backup_that_has_finished.md) | An erasure took a minute after a backup that had finished | no |
-| [erasure_that_a_swap_overtakes_leaves_the_node_in_service](erasure_that_a_swap_overtakes_leaves_the_node_in_service.md) | An erasure that a swap overtook left the node in service, and said nothing | briefly |
 | [erasure_that_does_not_fit_is_done_in_part](erasure_that_does_not_fit_is_done_in_part.md) | An erasure of over 8,000 ids that did not fit was done in part | briefly |
 | [erasure_waits_for_a_base_that_a_slow_store_holds_up](erasure_waits_for_a_base_that_a_slow_store_holds_up.md) | An erasure waited for as long as a backup copied a partition | briefly |
 | [erasure_while_a_server_is_down_stops_the_follower](erasure_while_a_server_is_down_stops_the_follower.md) | An erasure while a server was down stopped the follower | briefly |
