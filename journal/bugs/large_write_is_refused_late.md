@@ -83,3 +83,6 @@ On two busy cores one turn took over 5 s, against their limit of 3, and in one r
 With a development build on five cores that a compiler shared, the first said `BUG`, with refusals of 1.4 to 9.3 s. The second said `ok`, with 1.0 to 1.4 s.
 So the bug is open. Two new scripts in `known_bugs/4-memory-and-disk` have the same limit of three seconds. They slow the sync of the write ahead, and so fail on any machine:
 `write_that_loses_its_room_is_refused_late.py` and `write_of_too_many_new_nodes_is_refused_late.py`. Each took 9.9 s, and under 2 s with no write ahead.
+
+In one run of CI the first of these reached no verdict, because both of its writes fitted. After a write of 320,000 nodes, 246 to 275 MiB were free and 294 to 300 needed, and two writes of 280,000 always fitted.
+It now writes 380,000, which left 278 to 286 MiB where 325 were needed, in five runs. At 450,000 the first write itself fitted only once in two. The limit of three seconds is the same.

@@ -8,7 +8,7 @@ from _common import *
 from _storage import *
 import numpy as np, shoal
 rules, pre = io_errors(); c = Cluster(7400, 1, pre=lambda i: [*pre(i), "prlimit", f"--rss={500 << 20}"]); c.generate(2_500_000, 1000, 8, "--partitions", 1, "--partitioner", "hash")
-graph, other, x = shoal.connect(c.address, timeout=120), shoal.connect(c.address, timeout=120), np.zeros((320_000, 8), "f4")
+graph, other, x = shoal.connect(c.address, timeout=120), shoal.connect(c.address, timeout=120), np.zeros((380_000, 8), "f4")
 with ThreadPoolExecutor(1) as pool:
     Path(rules, "sync").write_text("slow:8000 */parts/*")
     ahead = pool.submit(other.write, ids=(2 << 32) + np.arange(len(x)), x=x)
