@@ -113,6 +113,8 @@ in the history, at the commit that its entry names.
 | [flat-picks](flat-picks.md) | A block's picks are one flat list, a trainer's cores get their connections, and what gained nothing in the transport. |
 | [short-times](short-times.md) | A draw's times travel short, new connections use tables, and what else a read could still spare. |
 | [runs-and-rows](runs-and-rows.md) | A read of the past searches stripes and segments alike, and rows are prefetched as they are copied. |
+| [trainer-passes](trainer-passes.md) | The trainer's passes over a batch's nodes and edges, and which orders of a request were tried. |
+| [tail](tail.md) | Large rounds choose their replicas late, a slow rank is relieved at once, and a full cluster's job does not queue. |
 | [coded-exponents](coded-exponents.md) | Fewer bytes for a batch of 8-bit rows: a short code for exponents, packed requests, and full packets. |
 | [room-for-past-rows](room-for-past-rows.md) | Which past rows a cache should keep: a favoured group, and a place for each popular node and day. |
 | [cheap-epochs](cheap-epochs.md) | Feeds' writes wait for no timer and ask for no count. An epoch's CPU is spread over calls and wake-ups. |
