@@ -20,10 +20,8 @@ use super::task::{Chunk, Section, Sink, Task};
 const FEW_NEIGHBORS: usize = 8;
 /// The most neighbors in a [stretch](Draws::in_stretches).
 pub const STRETCH: usize = 1024;
-/// While lists are noted, the place of the one this many ahead is prefetched.
-const LISTS_AHEAD: usize = 32;
-/// While a list is read, the neighbor this many after its first is prefetched. The same partition's next lists are there.
-const NEIGHBORS_AHEAD: usize = 32;
+/// What is read or written for each list is prefetched for the one this many ahead.
+pub const LISTS_AHEAD: usize = 32;
 
 /// The edges that have been drawn along one relation, in no particular order.
 #[derive(Default)]
@@ -176,13 +174,13 @@ impl Draws {
         room: &mut [Handle; STRETCH],
         mut each: impl FnMut(&[Handle]) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (mut lists, mut long) = (&self.lists[places], &[][..]);
-        while !(lists.is_empty() && long.is_empty()) {
+        let (mut places, mut long) = (places, &[][..]);
+        while !(places.is_empty() && long.is_empty()) {
             let stretch = match long.split_off(..long.len().min(STRETCH)) {
                 Some(some @ [_, ..]) => some,
                 _ => {
                     let joined;
-                    (joined, long) = self.join(&mut lists, room);
+                    (joined, long) = self.join(&mut places, room);
                     &room[..joined]
                 }
             };
@@ -191,21 +189,28 @@ impl Draws {
         Ok(())
     }
 
-    /// Takes lists and joins them in `room`. Returns how much of that they fill, and the list that did not fit.
+    /// Takes places and joins their lists in `room`. Returns how much of that they fill, and the list that did not fit.
     #[inline]
-    fn join(&self, lists: &mut &[List], room: &mut [Handle; STRETCH]) -> (usize, &[Handle]) {
+    fn join(&self, places: &mut Range<usize>, room: &mut [Handle; STRETCH]) -> (usize, &[Handle]) {
         let (neighbors, mut filled) = (&self.neighbors[..], 0);
-        while let Some(list) = lists.split_off_first() {
+        let later = self.lists.get(places.start + LISTS_AHEAD..).unwrap_or_default();
+        for (at, list) in self.lists[places.clone()].iter().enumerate() {
             let (from, count) = (&neighbors[list.start as usize..], list.count as usize);
-            prefetch_index(from, NEIGHBORS_AHEAD);
+            let later = later.get(at).unwrap_or(list).start as usize;
+            prefetch_index(neighbors, later);
+            prefetch_index(neighbors, later + FEW_NEIGHBORS);
             // A fixed size is copied without a call to `memcpy`, whose branches on the size are unpredictable.
             match room[filled..].first_chunk_mut::<FEW_NEIGHBORS>().zip(from.first_chunk()) {
                 Some((to, few)) if count <= FEW_NEIGHBORS => *to = *few,
-                _ if filled + count > STRETCH => return (filled, &from[..count]),
+                _ if filled + count > STRETCH => {
+                    places.start += at + 1;
+                    return (filled, &from[..count]);
+                }
                 _ => room[filled..][..count].copy_from_slice(&from[..count]),
             }
             filled += count;
         }
+        places.start = places.end;
         (filled, &[])
     }
 }

@@ -5,12 +5,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use prefetch_index::prefetch_index;
 use shoal_memory::fetch_ahead;
 use shoal_protocol::{Error, edge_data};
 use shoal_types::Schema;
 use zerocopy::IntoBytes;
 
-use super::draws::{Draws, List};
+use super::draws::{Draws, LISTS_AHEAD, List};
 use crate::batch::EdgeValues;
 use crate::buffer::{Buffer, Element, Pool, Writers};
 use crate::options::Deadline;
@@ -145,9 +146,12 @@ fn put_values<'r>(
     (column, width): (&[u8], usize),
     mut room: &'r mut [u8],
 ) -> &'r mut [u8] {
-    for list in lists {
+    let later = lists.get(LISTS_AHEAD..).unwrap_or_default();
+    for (at, list) in lists.iter().enumerate() {
         let (from, bytes) = (&column[list.start as usize * width..], list.count as usize * width);
-        fetch_ahead(from, 0);
+        let later = later.get(at).unwrap_or(list).start as usize * width;
+        prefetch_index(column, later);
+        prefetch_index(column, later + FEW_BYTES);
         fetch_ahead(room, 0);
         // Copy a fixed size, which needs no call to `memcpy`. Later nodes overwrite the excess.
         match room.first_chunk_mut::<FEW_BYTES>().zip(from.first_chunk()) {

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use itertools::izip;
 use prefetch_index::prefetch_index;
-use shoal_memory::{Matrix, fetch_ahead};
+use shoal_memory::{Matrix, fetch_ahead, fetch_following};
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::packing::{MAX_ROW_BYTES, Packer, exponents};
 use shoal_protocol::reads::Work;
@@ -174,7 +174,12 @@ fn scatter(
     const WRONG_WIDTH: Malformed = Malformed("rows of another width");
     let places = &places[chunk.partition.index()];
     let row_bytes = if chunk.work == Work::Rows { section.row_bytes() } else { 0 };
-    let usual = section.usual.as_ref().filter(|_| chunk.is_packed && row_bytes > 0);
+    if row_bytes == 0 {
+        let (given, rest) = chunk.body.as_chunks();
+        let fits = given.len() == chunk.nodes.len() && rest.is_empty();
+        return fits.then(|| put_ids(given, &places[chunk.nodes.start..], ids)).ok_or(WRONG_WIDTH);
+    }
+    let usual = section.usual.as_ref().filter(|_| chunk.is_packed);
     let packer = |usual| (Packer::new(usual, section.schema.dtype()), Line([0; MAX_ROW_BYTES]));
     let mut packer = usual.map(|usual| packer(&usual.row));
     let (mut body, count) = (chunk.body, chunk.nodes.len());
@@ -201,9 +206,19 @@ fn scatter(
         if let Some((packer, Line(unpacked))) = &mut packer {
             packer.unpack(&mut body, &mut unpacked[..row_bytes])?;
             x.put(place, &unpacked[..row_bytes]);
-        } else if row_bytes > 0 {
+        } else {
             x.put(place, body.split_off(..row_bytes).ok_or(WRONG_WIDTH)?);
         }
     }
     body.is_empty().then_some(()).ok_or(WRONG_WIDTH)
+}
+
+/// Puts each `given` id at the next of the `places`. The rows are not touched, since a server on this host may be writing them.
+fn put_ids(given: &[[u8; 8]], places: &[u32], ids: &[AtomicI64]) {
+    fetch_following(&places[..given.len()]);
+    let later = places.get(AHEAD..).unwrap_or_default();
+    for (at, (&id, &place)) in given.iter().zip(places).enumerate() {
+        prefetch_index(ids, *later.get(at).unwrap_or(&place) as usize);
+        ids[place as usize].store(i64::from_le_bytes(id), Relaxed);
+    }
 }
