@@ -128,7 +128,7 @@ impl DeviceFetcher {
             ));
         }
         let rest = wants.iter().zip(&lacking).map(|(want, (newborn, nodes, which, _))| {
-            let as_of = want.as_of.map(|it| AsOf { which: Some(which), newborn, runs: None, ..it });
+            let as_of = want.as_of.map(|it| AsOf { which: Some(which), newborn, ..it });
             Want { nodes, as_of, ..*want }
         });
         let sent = fetcher.fetch_all(session, &Vec::from_iter(rest))?;

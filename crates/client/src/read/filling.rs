@@ -3,7 +3,6 @@
 //! The same steps serve a matrix in this host's memory and one that a [device](super::device) will assemble.
 //! A node's *place* is its row in that matrix.
 
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use itertools::izip;
@@ -45,8 +44,6 @@ pub struct AsOf<'a> {
     pub clock: Time,
     /// The places, in ascending order, whose nodes get their first rows instead of zeros.
     pub newborn: &'a [u32],
-    /// All places, with those of one time together, if they are not so already. Servers find rows faster in that order.
-    pub runs: Option<&'a [Range<usize>]>,
 }
 
 impl AsOf<'_> {
@@ -98,9 +95,7 @@ pub fn deal(
             past.numbers.iter_mut().for_each(Vec::clear);
             let numbering =
                 want.as_of.map(|it| Numbering { which: it.which, numbers: &mut past.numbers });
-            let whole = 0..want.nodes.len();
-            let runs = want.as_of.and_then(|it| it.runs).unwrap_or(std::slice::from_ref(&whole));
-            pieces.add_all((want.nodes, runs), order, numbering, deadline).map(drop)
+            pieces.add_all((want.nodes, 0..want.nodes.len()), order, numbering, deadline).map(drop)
         },
     )?;
     // A partition must confirm the epoch even if all its rows come from a cache.

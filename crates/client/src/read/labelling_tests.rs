@@ -118,12 +118,7 @@ impl Scratch {
         let nodes = self.nodes(case, RELATIONS[relation].1);
         let handles = Vec::from_iter(nodes.iter().map(|it| it.0));
         self.pieces.clear(case.partitions);
-        self.pieces.add_all(
-            (&handles, std::slice::from_ref(&frontier)),
-            case.order,
-            None,
-            deadline,
-        )?;
+        self.pieces.add_all((&handles, frontier.clone()), case.order, None, deadline)?;
         let chunks = self.pieces.places.iter().flat_map(|it| it.chunks(100).enumerate());
         let (mut chunks, draws) = (Vec::from_iter(chunks), &mut self.relations[relation].draws);
         chunks.sort_by_key(|it| it.0);
@@ -178,12 +173,6 @@ impl Scratch {
                 }
             }
             starts = ends;
-        }
-        for forest in self.forests.iter().filter(|_| case.is_disjoint) {
-            let mut labels = Vec::from_iter(forest.runs_by_subgraph().into_iter().flatten());
-            assert!(labels.is_sorted_by_key(|&label| forest.subgraph_of()[label]));
-            labels.sort_unstable();
-            assert!(labels.into_iter().eq(0..forest.nodes().len()));
         }
         let arrays = |edges: &Edges| {
             let (index, values) = edges.finish(schema, pool, deadline)?;

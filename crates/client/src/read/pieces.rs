@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shoal_memory::{fetch_all, fetch_following, fetched_ahead};
+use shoal_memory::{fetch_following, fetched_ahead};
 use shoal_protocol::Error;
 use shoal_types::{Handle, Owners, PartitionId};
 
@@ -78,10 +78,10 @@ impl Pieces {
         Ok(starts.into_iter().zip(&self.nodes).map(|(start, nodes)| start..nodes.len()).collect())
     }
 
-    /// As [`Pieces::add`], for some `runs` of consecutive places, given `all` nodes by place. It is the faster for many.
+    /// As [`Pieces::add`], for a range of `places`, given `all` nodes by place. It is the faster for many.
     pub fn add_all(
         &mut self,
-        (all, runs): (&[Handle], &[Range<usize>]),
+        (all, places): (&[Handle], Range<usize>),
         order: Order,
         mut numbering: Option<Numbering>,
         deadline: &Deadline,
@@ -89,15 +89,15 @@ impl Pieces {
         let starts = Vec::from_iter(self.nodes.iter().map(Vec::len));
         numbering.iter_mut().for_each(|it| it.numbers.resize_with(starts.len(), Vec::new));
         let mut has_numbers = false;
-        if runs.iter().map(Range::len).sum::<usize>() < 2 * TRAY * starts.len() {
-            self.add(runs.iter().cloned().flatten().map(|at| (at as u32, all[at])), deadline)?;
+        if places.len() < 2 * TRAY * starts.len() {
+            self.add(places.map(|at| (at as u32, all[at])), deadline)?;
         } else {
             let own = numbering.as_mut().filter(|it| it.which.is_some() && order == Order::Given);
             has_numbers = own.is_some();
             let (which, numbers) =
                 own.map(|it| (it.which, &mut it.numbers[..])).unwrap_or_default();
             let columns = Columns { nodes: &mut self.nodes, places: &mut self.places, numbers };
-            deal_by_trays((all, which, runs), columns, deadline)?;
+            deal_by_trays((all, which, places), columns, deadline)?;
         }
         for (partition, &start) in starts.iter().enumerate() {
             if order == Order::ByRow {
@@ -172,45 +172,29 @@ impl Numbering<'_> {
     }
 }
 
-/// Deals some `runs` of `all` nodes, and of their numbers if those are given.
+/// Deals the nodes at some `places`, and their numbers if those are given.
 fn deal_by_trays(
-    (all, which, runs): (&[Handle], Option<&[u32]>, &[Range<usize>]),
+    (all, which, places): (&[Handle], Option<&[u32]>, Range<usize>),
     columns: Columns,
     deadline: &Deadline,
 ) -> Result<(), Error> {
-    const PART: usize = 256;
-    const RUNS_AHEAD: usize = 2;
-    let (partitions, mut dealt) = (columns.nodes.len(), 0);
-    let (owners, mut trays) = (Owners::new(partitions as u32), Trays::new(columns));
-    for (at, run) in runs.iter().enumerate() {
-        if let Some(later) = runs.get(at + RUNS_AHEAD) {
-            fetch_all(&all[later.clone()]);
-            which.inspect(|it| fetch_all(&it[later.clone()]));
-        }
-        for first in run.clone().step_by(PART) {
-            let part = first..run.end.min(first + PART);
-            let (nodes, numbers) =
-                (&all[part.clone()], which.map_or(&[0; PART][..], |it| &it[part]));
-            if first + PART < run.end {
-                fetch_following(nodes);
-                which.inspect(|_| fetch_following(numbers));
-            }
-            // The usual counts of partitions need no division, unless there is a placeholder.
-            let is_plain = |node: Handle| node <= Handle::MAX;
-            let mask = partitions - 1;
-            match partitions.is_power_of_two() {
-                true => trays.deal(first as u32, (nodes, numbers), move |it| {
-                    if is_plain(it) { it.0 as usize & mask } else { placeholder_owner(owners, it) }
-                }),
-                false => {
-                    trays.deal(first as u32, (nodes, numbers), move |it| owners.of(it).index())
-                }
-            }
-            dealt += nodes.len();
-            if dealt >= Deadline::STEPS {
-                deadline.check()?;
-                dealt = 0;
-            }
+    const PART: usize = 128;
+    let partitions = columns.nodes.len();
+    let (owners, mask, mut trays) =
+        (Owners::new(partitions as u32), partitions - 1, Trays::new(columns));
+    for first in places.clone().step_by(PART) {
+        deadline.check_at(first - places.start)?;
+        let part = first..places.end.min(first + PART);
+        let (nodes, numbers) = (&all[part.clone()], which.map_or(&[0; PART][..], |it| &it[part]));
+        fetch_following(nodes);
+        which.inspect(|_| fetch_following(numbers));
+        // The usual counts of partitions need no division, unless there is a placeholder.
+        match partitions.is_power_of_two() {
+            true => trays.deal(first as u32, (nodes, numbers), move |it| match it <= Handle::MAX {
+                true => it.0 as usize & mask,
+                false => placeholder_owner(owners, it),
+            }),
+            false => trays.deal(first as u32, (nodes, numbers), move |it| owners.of(it).index()),
         }
     }
     trays.finish();
@@ -261,9 +245,9 @@ mod tests {
                     (Pieces::default(), Pieces::default(), Vec::new());
                 plain.clear(partitions);
                 pieces.clear(partitions);
-                for runs in [[500..700, 0..500], [19_990..20_000, 700..19_990]] {
-                    let places = runs.iter().cloned().flatten();
-                    let added = plain.add(places.map(|at| (at as u32, nodes[at])), deadline)?;
+                for part in [0..700, 700..20_000] {
+                    let added =
+                        plain.add(part.clone().map(|at| (at as u32, nodes[at])), deadline)?;
                     for (places, added) in
                         plain.places.iter_mut().zip(added.clone()).filter(|_| order == Order::ByRow)
                     {
@@ -271,7 +255,7 @@ mod tests {
                     }
                     let numbering = Numbering { which: Some(&which), numbers: &mut numbers };
                     assert_eq!(
-                        pieces.add_all((&nodes, &runs), order, Some(numbering), deadline)?,
+                        pieces.add_all((&nodes, part), order, Some(numbering), deadline)?,
                         added
                     );
                 }

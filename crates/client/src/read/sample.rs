@@ -249,7 +249,7 @@ impl Steps<'_> {
             let numbering = subgraph_of.map(|which| Numbering { which: Some(which), numbers });
             let dealt = match &dealt_at[relation.target] {
                 Some(first) => pieces.repeat(first, numbering),
-                None => pieces.add_all((nodes, &[range]), order, numbering, &deadline)?,
+                None => pieces.add_all((nodes, range), order, numbering, &deadline)?,
             };
             dealt_at[relation.target] = Some(dealt.clone());
             let work = Work::Draw { seed: hop.seed ^ relation.salt, fanout };
@@ -329,8 +329,6 @@ impl Steps<'_> {
                 .map(|it| it.newborn(&forests[at].subgraph_of()[..counts[0]]))
                 .unwrap_or_default()
         }));
-        let timed = forests.iter().take(counts.len()).filter(|_| until.is_some());
-        let runs = Vec::from_iter(timed.map(Forest::runs_by_subgraph));
         let groups_of = |at| {
             Vec::from_iter(
                 sample.groups.iter().copied().filter(|&it| schema.type_index(it) == Some(at)),
@@ -343,7 +341,6 @@ impl Steps<'_> {
                 which: subgraph_of(at),
                 clock: *clock,
                 newborn: &newborn[at],
-                runs: Some(&runs[at]),
             });
             let ids = Want { table: own.table, work: Work::Ids, nodes, as_of };
             wants.extend(groups.is_empty().then_some(ids));

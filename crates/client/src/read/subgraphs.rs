@@ -101,14 +101,6 @@ impl Forest {
         &self.subgraph_of
     }
 
-    /// All labels, in runs, one subgraph after another.
-    pub fn runs_by_subgraph(&self) -> Vec<Range<usize>> {
-        let mut all = Vec::with_capacity(self.runs.all.len());
-        let subgraphs = 0..self.runs.latest.len();
-        all.extend(subgraphs.flat_map(|it| self.runs.of(it)).map(|run| indices(&run.labels)));
-        all
-    }
-
     /// Starts a batch of this many `subgraphs`, that has only its seeds. Those of this type come with their subgraphs.
     pub fn begin(&mut self, subgraphs: usize, seeds: impl Iterator<Item = (usize, Handle)>) {
         self.nodes.clear();
