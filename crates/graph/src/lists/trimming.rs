@@ -11,7 +11,7 @@ use crate::Time;
 use crate::machine::{LINE_BYTES, Subset, prefetch_all};
 
 /// The most runs that are trimmed at once.
-pub(crate) const MOST_RUNS: usize = 1024;
+const MOST_RUNS: usize = 256;
 /// A run is *tiny* if so many steps bisect it, and so many lines hold it wherever it begins. The same for a *short* one.
 const TINY: (u32, usize) = (3, 3);
 const SHORT: (u32, usize) = (5, 9);
@@ -53,8 +53,12 @@ impl Run<'_> {
 }
 
 /// Leaves in each run that is in memory only the entries with its times. `searches` is room for the work.
-#[inline(never)]
 pub(crate) fn trim<'a>(runs: &mut [Run<'a>], searches: &mut Vec<Search<'a>>) {
+    runs.chunks_mut(MOST_RUNS).for_each(|runs| trim_some(runs, searches));
+}
+
+#[inline(never)]
+fn trim_some<'a>(runs: &mut [Run<'a>], searches: &mut Vec<Search<'a>>) {
     let mut offsets = [0; MOST_RUNS];
     let [tiny, short, long] = Subset::<MOST_RUNS>::sort(runs.len(), |at| {
         let (run @ Run { array, .. }, len) = (&runs[at], runs[at].len());

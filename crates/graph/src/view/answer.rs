@@ -17,7 +17,7 @@ use crate::{Damage, EdgeData, Handle, Schema};
 /// One list in this many adds its picks to the heat of their segments.
 const COUNTED: usize = 16;
 /// This many picks are read together, while their cache lines are still near.
-const READ_TOGETHER: usize = 256;
+const READ_TOGETHER: usize = 512;
 /// Those from the disk are read once there are this many, or else at the end of the block.
 const MOST_ON_DISK: usize = 1 << 14;
 
