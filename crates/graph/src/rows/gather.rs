@@ -237,8 +237,10 @@ impl<'a> Gathered<'a> {
         if !in_steps.is_empty() {
             store.past.count_reads(sealed, in_steps.members().len(), times[0]);
         }
-        let unsealed = slots.iter().zip(steps).filter(|it| *it.1 >= count);
-        store.heat.count_reads(unsealed.map(|it| store.index.place(*it.0)));
+        if store.heat.is_counting() {
+            let unsealed = Subset::<BLOCK>::select(steps, |&step| step >= count);
+            store.heat.count_reads(unsealed.iter().map(|at| store.index.place(slots[at])));
+        }
         store.index.read_heads(slots, (lease.epoch, true), heads);
         let Heads { heads, frames } = heads;
 

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 
-use crate::machine::Words;
+use crate::machine::{Words, prefetch_all};
 
 /// All counts are halved when even the least read rows in memory have this count, so that old reads are
 /// forgotten.
@@ -96,10 +96,11 @@ impl Heat {
     }
 
     /// Counts a read of the nodes at these places, if memory is short. Counts that race with each other may be lost.
-    pub fn count_reads(&self, places: impl Iterator<Item = u64>) {
+    pub fn count_reads(&self, places: impl Iterator<Item = u64> + Clone) {
         if !self.is_counting() {
             return;
         }
+        prefetch_all(places.clone(), |place, fetch| fetch.add(self.counts.word(place / 8)));
         for place in places {
             let Some([word]) = self.counts.group(place / 8) else { continue };
             let (counts, shift) = (word.load(Relaxed), place % 8 * 8);
