@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
-use shoal_memory::{Destination, LaterRow, fetched_ahead};
+use shoal_memory::{Destination, LaterRow, fetch_all};
 use shoal_protocol::packing::{Packer, exponents};
 use shoal_protocol::reads::{self, Refusal, Work};
 use shoal_protocol::{edge_data, handles};
@@ -180,18 +180,19 @@ impl Answer {
                 converted.resize(schema.row_bytes_as(Some(dtype)), 0);
                 let start = start_a_line(gathered, nodes.len() * converted.len());
                 let stored = schema.dtype();
-                rows.for_each_prefetching(
-                    nodes.len(),
-                    #[inline(always)]
-                    |id, row, later| {
-                        ids.push(id);
-                        if stored == dtype {
-                            return later.append(row, gathered);
-                        }
-                        stored.convert_with(row, dtype, converted, |it| later.fetch(it));
-                        gathered.extend_from_slice(converted);
-                    },
-                )?;
+                if stored == dtype {
+                    gather(rows, nodes.len(), ids, gathered)?;
+                } else {
+                    rows.for_each_prefetching(
+                        nodes.len(),
+                        #[inline(always)]
+                        |id, row, later| {
+                            ids.push(id);
+                            stored.convert_with(row, dtype, converted, |it| later.fetch(it));
+                            gathered.extend_from_slice(converted);
+                        },
+                    )?;
+                }
                 exponents::put_rows(out, ids, &gathered[start..]);
             }
             Work::Rows if schema.dtype() == dtype && packer.is_none() => {
@@ -221,23 +222,19 @@ impl Answer {
             }
             Work::RowsInPlace => {
                 let Some((array, row_bytes)) = array else { return Ok(0) };
-                let (matrix, mut places) = (array.matrix(row_bytes), fetched_ahead(places));
-                let (stored, converts) = (schema.dtype(), schema.dtype() != dtype);
+                let (matrix, stored) = (array.matrix(row_bytes), schema.dtype());
                 converted.resize(row_bytes, 0);
-                rows.for_each_prefetching(
-                    nodes.len(),
-                    #[inline(always)]
-                    |id, row, later| {
-                        out.extend_from_slice(&id.0.to_le_bytes());
-                        let place = places.next().expect("each node has a place") as usize;
-                        if converts {
-                            stored.convert_with(row, dtype, converted, |it| later.fetch(it));
-                            matrix.put(place, converted);
-                        } else {
-                            matrix.put_before(place, row, later);
-                        }
-                    },
-                )?;
+                assert_eq!(places.len(), nodes.len());
+                if stored == dtype {
+                    put_in_place(rows, places, out, |at, row, later| {
+                        matrix.put_before(at, row, later)
+                    })?;
+                } else {
+                    put_in_place(rows, places, out, |at, row, later| {
+                        stored.convert_with(row, dtype, converted, |it| later.fetch(it));
+                        matrix.put(at, converted);
+                    })?;
+                }
             }
             Work::Scan { from, limit } => {
                 let scan = if knows_blanks { View::scan } else { View::scan_closed_up };
@@ -370,6 +367,48 @@ fn put_versions(
             .copy_from_slice(&((total - before) as u32).to_le_bytes());
     }
     Ok(())
+}
+
+/// Appends the ids of the next `count` rows, and the rows as they are stored. Like the next function it keeps its loop apart
+/// from all others, since the fewer instructions a row takes, the more of their cache misses overlap.
+#[inline(never)]
+fn gather(
+    rows: &mut Rows,
+    count: usize,
+    ids: &mut Vec<NodeId>,
+    out: &mut Vec<u8>,
+) -> Result<(), ReadError> {
+    rows.for_each_prefetching(
+        count,
+        #[inline(always)]
+        |id, row, later| {
+            ids.push(id);
+            later.append(row, out);
+        },
+    )
+}
+
+/// Calls `put` with each of the `places` and the next row, and appends that row's id.
+#[inline(never)]
+fn put_in_place(
+    rows: &mut Rows,
+    places: &[u32],
+    out: &mut Vec<u8>,
+    mut put: impl FnMut(usize, &[u8], LaterRow),
+) -> Result<(), ReadError> {
+    let start = out.len();
+    out.resize(start + places.len() * size_of::<NodeId>(), 0);
+    fetch_all(places);
+    let mut each = out[start..].as_chunks_mut().0.iter_mut().zip(places);
+    rows.for_each_prefetching(
+        places.len(),
+        #[inline(always)]
+        move |id, row, later| {
+            let (own, &place) = each.next().expect("each node has a place");
+            *own = id.0.to_le_bytes();
+            put(place as usize, row, later);
+        },
+    )
 }
 
 /// Empties a buffer and pads it, so that the next so many `bytes` start a cache line. Returns the length of the padding.
