@@ -5,7 +5,7 @@
 **The decision.** A read of the past treats a stripe as one more segment. It knows nothing of epochs, tails or what waits, and one routine trims all its runs.
 A short run is fetched whole and bisected for both its ends at once. A stripe's attributes lie beside its entries. Rows are prefetched only by the loop that copies them, and that loop is short.
 
-**The result.** A list costs 0.78 of what it did, and a row 0.79. That is 57 ms of 266 in a replay of U8. On M a row costs 0.77, and a list the same. **The aim of a half is missed.** No batch, file or message changes.
+**The result.** A list costs 0.78 of what it did, and a row 0.79. That is 57 ms of 266 in a replay of U8, and about 41 ms in real servers. On M a row costs 0.77, and a list the same. **The aim of a half is missed.** No batch, file or message changes.
 
 ## Method
 
@@ -35,6 +35,14 @@ Other reads, to which nothing was tuned:
 | without a time | 0.91 |
 | in calls of four nodes: of the past; as of the clock | 0.99; 1.07, which is 0.2 µs a call |
 
+In real servers the gain is a little smaller. These are the samples of the graph and of the loops that copy rows, over those of the benchmark's unchanged digest, with writes on six crowded cores.
+Each is from one profile, and the newer build also had that time's changes to the trainer and the wire.
+
+| | before | now | ratio | about, a batch |
+| --- | --- | --- | --- | --- |
+| U8 with 800,000 nodes | 14.2, and 14.6 in an earlier run | 11.8 | 0.83 | 41 ms of 783 |
+| M with 2 million | 10.2 | 8.4 | 0.82 | 8 ms of 105 |
+
 ## Each change by itself
 
 Each line has the ratio to the old code before and after that change. Lines are from different runs, which agree within 0.02.
@@ -55,6 +63,7 @@ Each line has the ratio to the old code before and after that change. Lines are 
 | 32 rows ahead, and not 8 | 0.87, 0.85 |
 | The planes' words fetched in a loop of their own, and no large arrays returned by value | 0.85, 0.82 |
 | A copying loop with fewer instructions | 0.875, 0.77 in one run. The first figure includes a mistake, below. |
+| In the server, functions of their own for the loops that copy stored rows | Not measured well. On M that loop took 3.4 digests and then 2.8, but the first run was starved of cores. |
 | Spans bisected in as few steps as their block needs | 0.79, 0.77 for merchants, which is within the noise |
 
 ## What we had wrong
