@@ -4,6 +4,8 @@
 //! load, entries are spaced out, because each epoch costs every server some work, however few writes it
 //! holds. With no commands at all an empty entry goes now and then, to carry catalog time forward.
 //!
+//! While writes keep coming, the replicas' proposals and reports of checkpoints wait a moment, to go with the next of those.
+//!
 //! The writes of one entry take effect in order of their times, so that none is late only because another has overtaken it.
 
 use std::sync::Arc;
@@ -22,7 +24,7 @@ use super::wire::{self, Led, Undecided};
 
 /// The least time from one entry to the next, unless a write is urgent: 40 epochs a second.
 const SPACING: Duration = Duration::from_millis(25);
-/// The least time after an entry with an urgent write, which means that writers are waiting for an
+/// The least time between two entries if either has an urgent write, which means that writers are waiting for an
 /// acknowledgement before they send more.
 const URGENT_SPACING: Duration = Duration::from_millis(8);
 /// The least time between two entries if the second has a small write of high priority.
@@ -38,6 +40,8 @@ const SPACING_PER_COMMAND: Duration = Duration::from_micros(25);
 /// How long an idle leader waits for more commands after the first. Writes that a gateway has stored
 /// together send their commits within about this time, and should share an epoch.
 const STRAGGLERS: Duration = Duration::from_millis(1);
+/// Commands that nobody waits for are held back until this long after the last entry with a write, in case another comes.
+const NEXT_WRITE: Duration = Duration::from_millis(100);
 /// The most time from one entry to the next.
 const TICK: Duration = Duration::from_millis(500);
 const MAX_WAITING: usize = 8_192;
@@ -63,6 +67,18 @@ impl Waiting {
         self.command.command().and_then(Command::commit).is_some_and(|it| it.express)
     }
 
+    fn is_write(&self) -> bool {
+        self.command.command().and_then(Command::commit).is_some()
+    }
+
+    fn can_wait(&self) -> bool {
+        matches!(self.command.command(), Some(Command::Save { .. } | Command::Checkpointed { .. }))
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.command.command().and_then(Command::commit).is_some_and(|it| it.urgent)
+    }
+
     /// The earliest time of a write that may change places with others. One that moves a bookmark keeps its place.
     fn time(&self) -> Option<Time> {
         let commit = self.command.command()?.commit().filter(|it| it.bookmark.is_none())?;
@@ -74,8 +90,29 @@ impl Waiting {
 #[derive(Clone)]
 pub(super) struct Committer {
     queue: mpsc::Sender<Waiting>,
-    /// Holds a permit while an express write is in the queue.
-    hurry: Arc<Notify>,
+    hurry: Arc<Hurry>,
+}
+
+/// Each holds a permit while such a write is in the queue.
+#[derive(Default)]
+struct Hurry {
+    express: Notify,
+    urgent: Notify,
+}
+
+impl Hurry {
+    /// Waits until the next entry may be made. That is at `relaxed` at the latest, and at `urgent` if an urgent write has come.
+    async fn until_due(&self, urgent: Instant, relaxed: Instant) {
+        let for_urgent = async {
+            self.urgent.notified().await;
+            sleep_until(urgent.max(Instant::now() + STRAGGLERS)).await;
+        };
+        tokio::select! {
+            () = self.express.notified() => {}
+            () = for_urgent, if urgent < relaxed => {}
+            () = sleep_until(relaxed) => {}
+        }
+    }
 }
 
 impl Committer {
@@ -86,7 +123,7 @@ impl Committer {
         states: watch::Receiver<Arc<States>>,
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let (queue, waiting) = mpsc::channel(MAX_WAITING);
-        let hurry = Arc::<Notify>::default();
+        let hurry = Arc::<Hurry>::default();
         (Self { queue, hurry: hurry.clone() }, run(group, retention, states, waiting, hurry))
     }
 
@@ -102,11 +139,12 @@ impl Committer {
         }
         let (answer, answered) = oneshot::channel();
         let waiting = Waiting { command, bytes, answer };
-        let is_express = waiting.is_express();
+        let (is_express, is_urgent) = (waiting.is_express(), waiting.is_urgent());
         if self.queue.try_send(waiting).is_err() {
             return Err(Undecided::Declined("the catalog is overloaded".into()));
         }
-        is_express.then(|| self.hurry.notify_one());
+        is_express.then(|| self.hurry.express.notify_one());
+        is_urgent.then(|| self.hurry.urgent.notify_one());
         answered.await.unwrap_or_else(|_| Err(Undecided::InDoubt("the leader stopped".into())))
     }
 }
@@ -116,14 +154,18 @@ async fn run(
     retention: Duration,
     states: watch::Receiver<Arc<States>>,
     mut queue: mpsc::Receiver<Waiting>,
-    hurry: Arc<Notify>,
+    hurry: Arc<Hurry>,
 ) {
     // The term and the moment of this leader's last entry.
     let mut previous: Option<(u64, Instant)> = None;
-    let mut leader = 0;
-    while let Some(batch) = gather(&mut queue).await {
+    let (mut leader, mut next_write) = (0, Instant::now());
+    while let Some(batch) = gather(&mut queue, next_write).await {
+        if batch.iter().any(Waiting::is_write) {
+            next_write = Instant::now() + NEXT_WRITE;
+        }
         if queue.is_empty() {
-            hurry.notified().now_or_never();
+            hurry.express.notified().now_or_never();
+            hurry.urgent.notified().now_or_never();
         }
         let (status, now) = (group.status(), Instant::now());
         if batch.is_empty() && status.role != Role::Leader {
@@ -131,16 +173,10 @@ async fn run(
         }
         let since = previous.replace((status.term, now)).filter(|&(term, _)| term == status.term);
         let elapsed = since.map_or(Duration::ZERO, |(_, at)| now - at);
-        let is_urgent = |one: &Waiting| {
-            one.command.command().and_then(Command::commit).is_some_and(|it| it.urgent)
-        };
         let servers = states.borrow().root.layout.roster().count() as u32;
         let wide = (SPACING_PER_SERVER * servers).min(MOST_SPACING);
-        let spacing = if batch.iter().any(is_urgent) {
-            URGENT_SPACING.max(wide / 3)
-        } else {
-            SPACING.max(wide)
-        };
+        let urgent = URGENT_SPACING.max(wide / 3);
+        let spacing = if batch.iter().any(Waiting::is_urgent) { urgent } else { SPACING.max(wide) };
         let least = EXPRESS_SPACING.max(wide / 8).max(SPACING_PER_COMMAND * batch.len() as u32);
         if since.is_none() {
             leader = rand::random();
@@ -164,26 +200,36 @@ async fn run(
         if now.elapsed() < least {
             sleep_until(now + least).await;
         }
-        timeout_at(now + spacing, hurry.notified()).await.ok();
+        hurry.until_due(now + urgent, now + spacing).await;
     }
 }
 
 /// The commands for the next entry. The list is empty if none came within a [`TICK`]. Returns `None`
-/// once the server stops.
-async fn gather(queue: &mut mpsc::Receiver<Waiting>) -> Option<Vec<Waiting>> {
-    let was_idle = queue.is_empty();
+/// once the server stops. Those that can wait do so until `next_write` at most.
+async fn gather(queue: &mut mpsc::Receiver<Waiting>, next_write: Instant) -> Option<Vec<Waiting>> {
+    let mut was_idle = queue.is_empty();
     let Ok(first) = timeout(TICK, queue.recv()).await else { return Some(Vec::new()) };
-    if was_idle && !first.as_ref()?.is_express() {
-        sleep(STRAGGLERS).await;
-    }
     let (mut batch, mut bytes, mut rows, mut next) = (Vec::new(), 0, 0, Some(first?));
+    let mut is_due = false;
     while let Some(waiting) = next {
+        if !is_due && (!waiting.can_wait() || Instant::now() >= next_write) {
+            is_due = true;
+            if was_idle && !waiting.is_express() {
+                sleep(STRAGGLERS).await;
+            }
+        }
         if !waiting.answer.is_closed() {
             bytes += waiting.bytes;
             rows += waiting.command.rows();
             batch.push(waiting);
         }
-        next = (bytes < FULL_BYTES && rows < FULL_ROWS).then(|| queue.try_recv().ok()).flatten();
+        if bytes >= FULL_BYTES || rows >= FULL_ROWS {
+            break;
+        }
+        next = queue.try_recv().ok();
+        if next.is_none() && !is_due {
+            (next, was_idle) = (timeout_at(next_write, queue.recv()).await.ok().flatten(), true);
+        }
     }
     Some(in_order_of_time(batch))
 }
@@ -200,7 +246,8 @@ fn in_order_of_time(batch: Vec<Waiting>) -> Vec<Waiting> {
 
 #[cfg(test)]
 mod tests {
-    use shoal_catalog::{Commit, Digest, Time, WriteId, WriteTimes};
+    use shoal_catalog::{Commit, Digest, Incarnation, Receipt, Time, WriteId, WriteTimes};
+    use shoal_protocol::ServerId;
 
     use super::super::wire::Request;
     use super::*;
@@ -230,6 +277,7 @@ mod tests {
             has_undated_edges: false,
             removals: 0,
             has_undated_removals: false,
+            has_punctual_rows: false,
         }))
     }
 
@@ -253,6 +301,40 @@ mod tests {
         assert_eq!(order, [5, 1, 2, 3, 4, 0]);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn an_urgent_write_does_not_wait_out_the_spacing_after_an_entry_without_any() {
+        for (arrival, due) in [(2, 8), (12, 13), (40, 25)] {
+            let (hurry, start, ms) = (Hurry::default(), Instant::now(), Duration::from_millis);
+            let waiting = async {
+                hurry.until_due(start + URGENT_SPACING, start + SPACING).await;
+                start.elapsed()
+            };
+            let arriving = sleep(ms(arrival)).map(|()| hurry.urgent.notify_one());
+            assert_eq!(tokio::join!(waiting, arriving).0, ms(due));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_report_goes_with_the_next_write_if_one_comes_in_time() {
+        let by = Receipt { server: ServerId(0), incarnation: Incarnation(1) };
+        let report = Order::for_cluster(Command::Checkpointed { by, checkpoints: Vec::new() });
+        for (write_at, expected) in [(30, (31, 2)), (300, (100, 1))] {
+            let ((queue, mut waiting), start) = (mpsc::channel(2), Instant::now());
+            let send = |command| {
+                let (answer, caller) = oneshot::channel();
+                assert!(queue.try_send(Waiting { command, bytes: 100, answer }).is_ok());
+                caller
+            };
+            let _caller = send(report.clone());
+            let gathering = gather(&mut waiting, start + NEXT_WRITE);
+            let (entry, _caller) = tokio::join!(
+                gathering.map(|it| (start.elapsed().as_millis(), it.unwrap().len())),
+                sleep(Duration::from_millis(write_at)).map(|()| send(write_of(1))),
+            );
+            assert_eq!(entry, expected);
+        }
+    }
+
     #[tokio::test]
     async fn writes_from_other_servers_never_give_an_epoch_more_rows_than_it_can_number() {
         let (queue, mut waiting) = mpsc::channel(MAX_WAITING);
@@ -265,7 +347,7 @@ mod tests {
         }
         drop(queue);
         let mut epochs = Vec::new();
-        while let Some(batch) = gather(&mut waiting).await {
+        while let Some(batch) = gather(&mut waiting, Instant::now()).await {
             epochs.push(batch.iter().map(|it| it.command.rows()).sum::<u64>());
         }
         assert_eq!(epochs, [5_592_407, 5_592_405, 5_592_405, 2]);
