@@ -66,7 +66,7 @@ impl View {
     }
 
     /// As [`View::draw`], for any kind of draw. The entries' times, attributes and ids go to `edges`.
-    /// A relation without times is bounded by the [dates](crate::time::dates) of its entries, and has no window.
+    /// A relation without times is bounded by the dates of its entries, and has no window.
     ///
     /// # Panics
     /// If the subgraphs' columns are not as long as `nodes`.
