@@ -92,3 +92,5 @@ pub use shoal_types::*;
 pub use time::ahead::NewEntries;
 pub use time::waitlist::Wait;
 pub use view::{Draw, ErasedPlace, Rows, Subgraphs, Trail, View};
+/// TEMP
+pub static VARIANT: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);

@@ -115,7 +115,7 @@ impl Lists {
 
     #[inline(always)]
     pub fn index_of(&self, slot: u32) -> usize {
-        self.stripe_of_bucket[bucket_of(slot)].into()
+        if self.stripes.len() == 1 { 0 } else { self.stripe_of_bucket[bucket_of(slot)].into() }
     }
 
     /// The stripe that holds a slot, and the slot's place in it.

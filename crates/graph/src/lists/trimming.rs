@@ -11,7 +11,7 @@ use crate::Time;
 use crate::machine::{LINE_BYTES, Subset, prefetch_all};
 
 /// The most runs that are trimmed at once.
-pub(crate) const MOST_RUNS: usize = 1024;
+const MOST_RUNS: usize = 256;
 /// A run is *tiny* if so many steps bisect it, and so many lines hold it wherever it begins. The same for a *short* one.
 const TINY: (u32, usize) = (3, 3);
 const SHORT: (u32, usize) = (5, 9);
@@ -53,8 +53,14 @@ impl Run<'_> {
 }
 
 /// Leaves in each run that is in memory only the entries with its times. `searches` is room for the work.
-#[inline(never)]
 pub(crate) fn trim<'a>(runs: &mut [Run<'a>], searches: &mut Vec<Search<'a>>) {
+    runs.chunks_mut(MOST_RUNS).for_each(|runs| trim_some(runs, searches));
+}
+
+#[inline(never)]
+fn trim_some<'a>(runs: &mut [Run<'a>], searches: &mut Vec<Search<'a>>) {
+    let variant = crate::VARIANT.load(std::sync::atomic::Ordering::Relaxed) % 10;
+    let (tiny_, short_) = match variant { 1 => (TINY, (4, 5)), 2 => (TINY, (6, 16)), 3 => ((2, 2), SHORT), 4 => ((4, 5), (6, 13)), _ => (TINY, SHORT) };
     let mut offsets = [0; MOST_RUNS];
     let [tiny, short, long] = Subset::<MOST_RUNS>::sort(runs.len(), |at| {
         let (run @ Run { array, .. }, len) = (&runs[at], runs[at].len());
@@ -65,10 +71,11 @@ pub(crate) fn trim<'a>(runs: &mut [Run<'a>], searches: &mut Vec<Search<'a>>) {
             usize::from((len > in_page.min(1 << steps)) | (bytes > (lines - 1) * LINE_BYTES))
         };
         let is_doubtful = (bytes > 0) & (run.may_exceed(false) | run.may_exceed(true));
-        select_unpredictable(is_doubtful, exceeds(TINY) + exceeds(SHORT), usize::MAX)
+        select_unpredictable(is_doubtful, exceeds(tiny_) + exceeds(short_), usize::MAX)
     });
-    bisect::<{ TINY.0 }, { TINY.1 }>(runs, &offsets, &tiny);
-    bisect::<{ SHORT.0 }, { SHORT.1 }>(runs, &offsets, &short);
+    for (class, some) in [(tiny_, &tiny), (short_, &short)] { match class {
+      (2,2) => bisect::<2,2>(runs, &offsets, some), (3,3) => bisect::<3,3>(runs, &offsets, some), (4,5) => bisect::<4,5>(runs, &offsets, some),
+      (5,9) => bisect::<5,9>(runs, &offsets, some), (6,13) => bisect::<6,13>(runs, &offsets, some), _ => bisect::<6,16>(runs, &offsets, some), } }
 
     searches.clear();
     let ends = [false, true].map(|is_end| {
@@ -94,6 +101,20 @@ fn bisect<const STEPS: u32, const LINES: usize>(
     offsets: &[usize; MOST_RUNS],
     some: &Subset<MOST_RUNS>,
 ) {
+    if crate::VARIANT.load(std::sync::atomic::Ordering::Relaxed) / 10 % 10 > 0 {
+        let m = some.members();
+        let pf = |runs: &[Run], at: u16| { let at = usize::from(at) % MOST_RUNS; let b = runs[at].array.bytes_of(offsets[at], runs[at].len());
+            for l in 0..LINES { crate::machine::prefetch(b.as_ptr().wrapping_add((l * 64).min(b.len() - 1))); } };
+        m.iter().take(8).for_each(|&at| pf(runs, at));
+        for (i, &at) in m.iter().enumerate() {
+            if let Some(&later) = m.get(i + 8) { pf(runs, later); }
+            let at = usize::from(at) % MOST_RUNS;
+            let run = &mut runs[at];
+            let kept = run.array.between::<STEPS>((offsets[at], run.len()), run.times);
+            (run.start, run.end) = (run.start + kept.start, run.start + kept.end.max(kept.start));
+        }
+        return;
+    }
     for group in some.members().chunks(FETCHED_LINES / LINES) {
         let group = group.iter().map(|&at| usize::from(at) % MOST_RUNS);
         prefetch_all(group.clone(), |at, fetch| {

@@ -23,7 +23,7 @@ use super::sealed::Near;
 use super::search::{BLOCK, Division};
 use super::version::{Location, Stamp, Version};
 use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
-use crate::machine::{LaterRow, Subset, prefetch, prefetch_all};
+use crate::machine::{LINE_BYTES, LaterRow, Subset, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError, Time};
 
 /// The reader prefetches a row this many rows before it gets that, unless those have more than the second number of bytes.
@@ -37,7 +37,7 @@ const FETCH_BYTES: usize = 256 << 10;
 /// The most memory that it takes to gather this many rows, if they all come from disk.
 pub(crate) fn gathering_bytes(rows: usize, row_bytes: usize) -> usize {
     /// What is kept about each row that has been found.
-    const FOUND_BYTES: usize = 4 + size_of::<(NodeId, Option<&[u8]>)>() + size_of::<Miss>();
+    const FOUND_BYTES: usize = 4 + size_of::<Found>() + size_of::<Miss>();
     let (rows, cell_bytes) = (rows.min(MAX_ROWS), Shape::new(row_bytes, false).cell_bytes);
     let fetched = (rows * cell_bytes).min(FETCH_BYTES.max(cell_bytes));
     // A direct read fetches whole sectors, and what lies between rows that are close together.
@@ -49,12 +49,15 @@ pub(crate) fn gathering_bytes(rows: usize, row_bytes: usize) -> usize {
 /// A row that is not in the store, with its place among the rows and the id of its node.
 pub(crate) type Unstored<'a> = (usize, NodeId, &'a [u8]);
 
+/// A node's id and its row, if that is in memory.
+type Found<'a> = (NodeId, Option<&'a [u8]>);
+
 /// The rows of some slots, in the order in which they were asked for.
 #[derive(Default)]
 pub(crate) struct Gathered<'a> {
     lease: Option<&'a Lease>,
     /// A row that is missing here is the next one in `fetched`.
-    found: Vec<(NodeId, Option<&'a [u8]>)>,
+    found: Vec<Found<'a>>,
     /// How many rows have been handed over.
     next: usize,
     misses: Vec<Miss>,
@@ -159,29 +162,25 @@ impl<'a> Gathered<'a> {
         count: usize,
         each: &mut impl FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), Damage> {
-        let (end, cell_bytes) =
-            (self.next + count, self.lease.map_or(0, |it| it.store.shape.cell_bytes));
-        let ahead = (AHEAD.1 / cell_bytes.max(1)).clamp(1, AHEAD.0);
+        let sizes = self.lease.map(|it| (it.store.arena.frames.row_bytes, it.store.shape.cell_bytes));
+        let (end, (row_bytes, cell_bytes)) = (self.next + count, sizes.unwrap_or((0, 1)));
+        let ahead = (AHEAD.1 / cell_bytes).clamp(1, AHEAD.0);
         if self.next == 0 {
             self.prefetch_first(ahead);
         }
         while self.next < end {
-            if self.first_unread() == Some(self.next) {
-                self.fetch(self.lease.expect("only a lease finds rows on disk"))?;
+            if self.found[self.next].1.is_none() {
+                if self.first_unread() == Some(self.next) {
+                    self.fetch(self.lease.expect("only a lease finds rows on disk"))?;
+                }
+                let row = &self.fetched[self.next_fetched + 8..][..row_bytes];
+                each(self.found[self.next].0, row, LaterRow::default());
+                (self.next, self.next_fetched) = (self.next + 1, self.next_fetched + cell_bytes);
+                continue;
             }
-            let some = self.next..self.first_unread().unwrap_or(end).min(end);
-            self.next = some.end;
-            for at in some {
-                let (id, row) = self.found[at];
-                let row = row.unwrap_or_else(|| {
-                    self.next_fetched += cell_bytes;
-                    &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
-                });
-                let later = self.found.get(at + ahead).and_then(|it| it.1).unwrap_or(row);
-                // It may reach into one more cache line than the present row.
-                prefetch(later.as_ptr_range().end.wrapping_sub(1));
-                each(id, row, LaterRow::new(row, later));
-            }
+            let rows = &self.found[self.next..end];
+            let later = self.found.get(self.next + ahead..).filter(|it| !it.is_empty()).unwrap_or(rows);
+            self.next += pass_on(rows, later, each);
         }
         Ok(())
     }
@@ -353,6 +352,28 @@ impl<'a> Gathered<'a> {
         self.fetched.resize(count * cell_bytes, 0);
         (self.window, self.next_fetched) = (self.next_miss..self.next_miss + count, 0);
     }
+}
+
+/// Hands over some `rows`, each with one of the `later` ones to prefetch, up to the first that is not in memory. Returns how
+/// many those were.
+///
+/// A prefetch that misses the TLB holds up the instructions behind it. So the fewer a row takes, the more misses overlap.
+#[inline(always)]
+fn pass_on(
+    rows: &[Found],
+    later: &[Found],
+    each: &mut impl FnMut(NodeId, &[u8], LaterRow),
+) -> usize {
+    for (at, (&(id, row), later)) in rows.iter().zip(later).enumerate() {
+        let Some(row) = row else { return at };
+        let later = later.1.unwrap_or(row);
+        if !row.len().is_multiple_of(LINE_BYTES) {
+            // It may reach into one more cache line than the present row.
+            prefetch(later.as_ptr_range().end.wrapping_sub(1));
+        }
+        each(id, row, LaterRow::new(row, later));
+    }
+    rows.len().min(later.len())
 }
 
 impl Lease {

@@ -17,7 +17,7 @@ use crate::{Damage, EdgeData, Handle, Schema};
 /// One list in this many adds its picks to the heat of their segments.
 const COUNTED: usize = 16;
 /// This many picks are read together, while their cache lines are still near.
-const READ_TOGETHER: usize = 256;
+const READ_TOGETHER: usize = 1024;
 /// Those from the disk are read once there are this many, or else at the end of the block.
 const MOST_ON_DISK: usize = 1 << 14;
 
@@ -181,7 +181,7 @@ impl Picker<Whole> for WholePicks<'_, '_> {
 
     fn take(&mut self, block: &[Whole], picks: &[Pick]) {
         let Wholes { runs, spans, .. } = self.wholes;
-        for picks in picks.chunks(READ_TOGETHER) {
+        for picks in picks.chunks(if crate::VARIANT.load(std::sync::atomic::Ordering::Relaxed) / 100 > 0 { 1024 } else { 256 }) {
             let first = self.columns.total;
             self.columns.append(self.wholes, picks);
             if self.is_counted {

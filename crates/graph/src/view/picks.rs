@@ -15,13 +15,15 @@ use super::spans::Span;
 use crate::lists::array::{Entry, EntryArray, are_inline};
 use crate::lists::stripe::{Stripe, data_bytes};
 use crate::lists::tails::Tails;
-use crate::machine::{Subset, fetch_each, prefetch_all};
+use crate::machine::{Subset, prefetch, prefetch_all};
 use crate::state::ListsState;
 use crate::{EdgeData, Handle, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
 /// cache.
 pub(super) const CAPACITY: usize = 1024;
+/// How many picks lie between the prefetch of a neighbor and its use.
+const AHEAD: usize = 48;
 
 /// One sampled entry: the index of its list in the block, and its number in that list.
 #[derive(Clone, Copy, Default)]
@@ -114,12 +116,22 @@ impl<'a> Located<'a> {
     #[inline(never)]
     pub fn read(&self, neighbors: &mut Vec<Handle>, edges: Option<&mut EdgeData>, schema: &Schema) {
         let (Self { entries, values }, is_timed) = (self, schema.timed.is_some());
+        let (first, later) = entries.split_at(entries.len().min(AHEAD));
+        first.iter().for_each(|entry| prefetch(entry.first_byte()));
         if is_timed {
-            fetch_each(entries, |it| [it.first_byte(), it.last_byte()]);
+            first.iter().for_each(|entry| prefetch(entry.last_byte()));
+            neighbors.extend(entries.iter().zip(later).map(|(entry, later)| {
+                prefetch(later.first_byte());
+                prefetch(later.last_byte());
+                entry.neighbor()
+            }));
         } else {
-            fetch_each(entries, |it| [it.first_byte()]);
+            neighbors.extend(entries.iter().zip(later).map(|(entry, later)| {
+                prefetch(later.first_byte());
+                entry.neighbor()
+            }));
         }
-        neighbors.extend(entries.iter().map(Entry::neighbor));
+        neighbors.extend(entries[later.len()..].iter().map(Entry::neighbor));
         let Some(edges) = edges else { return };
         if is_timed {
             edges.times.extend(entries.iter().map(Entry::own_time));

@@ -162,7 +162,7 @@ impl<'a> Runs<'a> {
         self.find_links(&unsealed, |at| (times(at).0.max(throughs[at]), times(at).1));
         self.find_segments(&sealed, times);
         self.gather();
-        trim(&mut self.runs, &mut self.searches);
+        trim(&mut self.runs[1..], &mut self.searches);
         self.trim_by_pages()?;
         self.add_up();
         Ok(())

@@ -106,7 +106,7 @@ impl<'a> Spans<'a> {
             searches,
             runs,
         };
-        let has_expired = until.iter().any(|&until| spans.since(until) < horizon);
+        let has_expired = horizon > Time::MIN && until.iter().min().is_some_and(|&it| spans.since(it) < horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
     }
 

@@ -162,22 +162,22 @@ impl Span {
         self.end.wrapping_sub_unsigned(before)
     }
 
-    /// Leaves out those of a node's `versions` that end at or before a time.
+    /// Leaves out those of a node's `versions` that end at or before a time. It takes at least so many `steps` of bisection,
+    /// so a caller that gives enough for nearly all its nodes has no branch to mispredict.
     #[inline(always)]
-    pub fn after(&self, versions: Range<Location>, time: Time) -> Range<Location> {
-        let Range { mut start, mut end } = versions;
-        // Most nodes have so few that they take the same steps, without a branch.
-        while end - start > 7 {
-            let middle = start.midpoint(end);
-            (start, end) =
-                select_unpredictable(self.end(middle) <= time, (middle + 1, end), (start, middle));
+    pub fn after(&self, versions: Range<Location>, time: Time, steps: u32) -> Range<Location> {
+        let (Range { mut start, end }, mut left) = (versions.clone(), versions.len() as u32);
+        // Its versions are stored with their distances from the span's end.
+        let (least, mask) = (self.end.abs_diff(time.min(self.end)), u64::MAX >> (64 - 8 * self.width));
+        let has_ended = |location: Location| {
+            let word = self.ends[location as usize * self.width..].first_chunk();
+            u64::from_le_bytes(*word.expect("it is padded")) & mask >= least
+        };
+        for _ in 0..steps.max(left.next_power_of_two().ilog2()) {
+            let further = start + left / 2;
+            (start, left) = (select_unpredictable(has_ended(further), further, start), left - left / 2);
         }
-        for step in [4, 2, 1] {
-            let further = end.min(start + step);
-            start =
-                select_unpredictable(self.end(further.saturating_sub(1)) <= time, further, start);
-        }
-        start..versions.end
+        end.min(start + u32::from(has_ended(start)))..end
     }
 
     pub fn is_intact(&self, slots: &Bitmap) -> bool {
@@ -239,7 +239,7 @@ mod tests {
         for (&slot, own) in slots.iter().zip(firsts.windows(2)) {
             assert_eq!(span.versions(span.rank(&all, slot)), own[0]..own[1]);
             for later in 0..count(slot) + 2 {
-                let found = span.after(own[0]..own[1], -Time::from(later));
+                let found = span.after(own[0]..own[1], -Time::from(later), later % 4);
                 assert_eq!(found, own[1] - later.min(count(slot))..own[1]);
             }
         }

@@ -165,7 +165,7 @@ impl SealedStep {
 
     /// The keys of the versions of one of its slots that end after a time, which is before its own end.
     pub fn keys_after(&self, slot: u32, time: Time) -> Range<u32> {
-        let in_span = |span: &Span| span.after(span.versions(span.rank(&self.slots, slot)), time);
+        let in_span = |span: &Span| span.after(span.versions(span.rank(&self.slots, slot)), time, 0);
         self.span.as_ref().map_or(slot..slot + 1, in_span)
     }
 

@@ -18,6 +18,8 @@ use crate::machine::{Subset, Words, fetch_each, prefetch_all};
 use crate::{Epoch, Manifest, Time, mix};
 
 const PLANE_STEPS: usize = 64;
+/// Most nodes have no more versions than this in a span.
+const USUAL_VERSIONS: u32 = 8;
 
 /// The word of a slot that a plane lacks.
 static NO_STEPS: AtomicU64 = AtomicU64::new(0);
@@ -292,12 +294,14 @@ impl Sealed {
             prefetch_all(sought.iter().zip(&versions), |(it, own), fetch| {
                 fetch.add(it.0.home(own.0))
             });
+            let most = versions[..sought.len()].iter().map(|it| it.1 - it.0).fold(1, u32::max);
+            let halvings = most.min(USUAL_VERSIONS).next_power_of_two().ilog2();
             let (mut further, mut each) = (open.clone(), sought.iter().zip(&versions));
             further.retain(
                 #[inline(always)]
                 |at| {
                     let (&(span, _), &(start, end)) = each.next().expect("each is sought");
-                    let later = span.after(start..end, times[at]);
+                    let later = span.after(start..end, times[at], halvings);
                     steps[at] += u32::from(later.is_empty());
                     keys[at] = select_unpredictable(later.is_empty(), slots[at], later.start);
                     later.is_empty() & ((steps[at] as usize) < self.len())
