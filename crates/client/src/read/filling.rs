@@ -86,7 +86,7 @@ pub fn deal(
     }
     // A server reads its disk for only a few hundred rows at a time. In the order of their handles, rows that lie
     // close together are among the same few hundred, and one read fetches them all.
-    let needs_disk = session.is_any_server_short_of_memory() || session.expects_disk();
+    let needs_disk = super::sample::mode() & 8 > 0 || session.is_any_server_short_of_memory() || session.expects_disk();
     let (partitions, team) =
         (session.schema.partitions, session.team(wants.iter().map(|it| it.nodes.len()).sum()));
     team.map(

@@ -219,7 +219,7 @@ impl Steps<'_> {
             (session.deadline, relations.iter().map(|it| it.draws.edges()).sum());
         // A server reads its disk for a few hundred nodes at a time. In the order of their handles, the nodes that need
         // the same page or neighboring ones are among the same few hundred. So a hop reads each page about once.
-        let order = if session.expects_disk() { Order::ByRow } else { Order::Given };
+        let order = if mode() & 4 > 0 || session.expects_disk() { Order::ByRow } else { Order::Given };
         pieces.clear(session.schema.partitions);
         numbers.iter_mut().for_each(Vec::clear);
         for (relation, all) in
@@ -330,7 +330,11 @@ impl Steps<'_> {
                 .unwrap_or_default()
         }));
         let timed = forests.iter().take(counts.len()).filter(|_| until.is_some());
-        let runs = Vec::from_iter(timed.map(Forest::runs_by_subgraph));
+        let runs = Vec::from_iter(timed.map(|f| match mode() & 3 {
+            0 => vec![0..f.nodes().len()],
+            1 => f.runs_by_subgraph(),
+            _ => f.runs_by_time(until.unwrap_or_default()),
+        }));
         let groups_of = |at| {
             Vec::from_iter(
                 sample.groups.iter().copied().filter(|&it| schema.type_index(it) == Some(at)),
@@ -415,4 +419,9 @@ fn nodes<'a>(
     at: usize,
 ) -> &'a [Handle] {
     if disjoint.is_some() { forests[at].nodes() } else { labels[at].nodes() }
+}
+
+pub fn mode() -> u32 {
+    static M: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or("1".into()).split(',').map(|it| it.parse().unwrap_or(1)).collect());
+    M[rustix::time::clock_gettime(rustix::time::ClockId::Monotonic).tv_sec as usize / 3 % M.len()]
 }

@@ -109,6 +109,14 @@ impl Forest {
         all
     }
 
+    pub fn runs_by_time(&self, times: &[i64]) -> Vec<Range<usize>> {
+        let mut all = Vec::with_capacity(self.runs.all.len());
+        let mut subgraphs = Vec::from_iter(0..self.runs.latest.len());
+        subgraphs.sort_unstable_by_key(|&it| times[it]);
+        all.extend(subgraphs.into_iter().flat_map(|it| self.runs.of(it)).map(|run| indices(&run.labels)));
+        all
+    }
+
     /// Starts a batch of this many `subgraphs`, that has only its seeds. Those of this type come with their subgraphs.
     pub fn begin(&mut self, subgraphs: usize, seeds: impl Iterator<Item = (usize, Handle)>) {
         self.nodes.clear();
