@@ -20,7 +20,7 @@
 #   NAME        this machine's name
 #   TRAINERS    how many trainers there are in all, and TRAINERS_HERE how many on this machine
 #   GRAPH       the generator's arguments, such as --nodes 50000000 --edges 1000000000 --seed 1
-#   Optional: SCORERS_HERE, PORT, SERVERS_PER_HOST, ZONES, WATCHERS, TCP_SECONDS, and SERVE and IMPORT (more arguments).
+#   Optional: SCORERS_HERE, PORT, SERVERS_PER_HOST, ZONES, WATCHERS, TCP_SECONDS, WORKLOAD (a size other than L), and SERVE and IMPORT (more arguments).
 #   If HOSTS has grown since the import, FOUNDERS says how many there were then. `serve` makes the others join.
 #
 # These three are optional, and are about one run:
@@ -63,9 +63,10 @@ start_servers() {
 }
 
 stop_servers() {
-    [ -n "$index" ] || return 0
+    [ -s "$WORK/pids" ] || return 0
     xargs kill -KILL <"$WORK/pids"
     for pid in $(cat "$WORK/pids"); do tail --pid "$pid" --sleep-interval 0.1 -f /dev/null; done
+    : >"$WORK/pids"
 } 2>/dev/null
 
 until_healthy() {
@@ -148,7 +149,7 @@ run() {
         role writer
         role writer
         "$SHOAL" bench conductor --listen "0.0.0.0:$((port + 90))" --cluster "$SHOAL_CLUSTER" \
-            --logs "$logs" --size L $GRAPH --trainers "$TRAINERS" --writers 2 \
+            --logs "$logs" --size "${WORKLOAD:-L}" $GRAPH --trainers "$TRAINERS" --writers 2 \
             --watchers "${WATCHERS:-${#hosts[@]}}" --label "$@" 2>&1 | tee -a "$logs/$1.conductor"
     fi
     # The import puts partition p on server p, so that is the home of the trainers beside it.

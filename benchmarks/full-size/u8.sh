@@ -4,7 +4,7 @@
 # The environment is that of machine.sh, with SIZE (--nodes, --edges and --seed) in place of GRAPH, and with ZONES=4.
 # There are SCORERS scorers in all, of which SCORERS_HERE are on this machine. Each server's machine has three trainers
 # or more. The cases share one graph, so check all their logs together. A smaller cluster gets 1/SHARE of the writes
-# and payments. WARM_UP and DURATION are for a rehearsal.
+# and payments. WARM_UP and DURATION are for a rehearsal. SUFFIX is added to each run's label.
 set -u
 machine=$(dirname "$0")/machine.sh share=${SHARE:-1} scorers_here=${SCORERS_HERE:-0}
 export GRAPH="$SIZE --dim 256 --rows normal --dtype float8_e4m3fn" SCORERS_HERE=0 WARM=1
@@ -12,7 +12,7 @@ export GRAPH="$SIZE --dim 256 --rows normal --dtype float8_e4m3fn" SCORERS_HERE=
 export IMPORT="--with-types --with-times all --row-step 86400000 --partitions $(wc -w <<<"$HOSTS")" SERVE=--no-readers
 
 run() {
-    "$machine" run "$@" --stored --typed --timed --feeds --timeout 20s --cache-pool 3 \
+    "$machine" run "$1${SUFFIX:-}" "${@:2}" --stored --typed --timed --feeds --timeout 20s --cache-pool 3 \
         --edges-per-second $((200000 / share)) --warm-up "${WARM_UP:-30s}" --duration "${DURATION:-45s}" \
         ${COMMIT:+--commit "$COMMIT"}
 }

@@ -3,8 +3,9 @@
 usage.py record > NAME.usage          on each machine, until it is killed
 usage.py import FOLDER IMPORTER.log   the stages of an import
 usage.py run FOLDER LABEL.json        the phases of a run of `shoal bench`
+usage.py table FOLDER LABEL.json...   a row for each phase of those runs
 
-FOLDER has every machine's record. The importer needs SHOAL_LOG=info,shoal_cli=debug.
+FOLDER has every machine's record, named after its host. The importer needs SHOAL_LOG=info,shoal_cli=debug.
 The machines' clocks must agree.
 """
 
@@ -62,8 +63,9 @@ def machine() -> Sample:
 def record() -> None:
     seen: dict[str, tuple[str, int, int]] = {}
     while True:
-        seen |= {pid: (role, own, kernel) for pid, role, own, kernel in processes()}
-        ticks: Counter[str] = Counter()
+        running = {pid: (role, own, kernel) for pid, role, own, kernel in processes()}
+        seen |= running
+        ticks = Counter(trainers=sum(it[0] == "trainer" for it in running.values()))
         for role, own, kernel in seen.values():
             ticks.update({role: own, "kernel": kernel})
         print(json.dumps(machine() | ticks, separators=(",", ":")), flush=True)
@@ -138,6 +140,59 @@ def show_run(machines: Machines, path: str) -> None:
             print(f"  {label}, {order[at]}: {machines.shares(span, [order[at]])}")
 
 
+def show_table(machines: Machines, paths: list[str]) -> None:
+    """The limit is the rate with no idle core, at the same cost for a batch."""
+    print(
+        "| run | phase | batches/s | limit | typical batch and slowest 1%, s"
+        " | trainers' means: half, 90%, last, s | computing, sending, on disk, stolen, idle (%)"
+        " | the last trainer's machine: the same, and its bytes sent over the mean"
+        " | busiest server over the mean | CPU ms a batch: servers, trainers | MB a batch"
+        " | typical write, s | failed reads |"
+    )
+    print("| --- " * 13 + "|")
+    # The conductor numbers the trainers in the order of their hosts' names.
+    hosts = [
+        name
+        for name, samples in sorted(machines.records.items())
+        for _ in range(int(max(it["trainers"] for it in samples)))
+    ]
+    reports = [json.loads(Path(it).read_text()) for it in paths]
+    for report in sorted(reports, key=lambda it: it["began_unix_s"]):
+        for phase in report["phases"]:
+            began = report["began_unix_s"] + phase["from_s"]
+            span = [(began, began + phase["seconds"])]
+            each = {it: machines.used(it, span) for it in machines.records}
+            used = sum(each.values(), Counter[str]())
+            means = [it["fetch_ms"] / 1e3 for it in (phase["trainers"] or {}).get("each", [])]
+            means, cost, rate = means or [0], phase["per_batch"], phase["delivered_per_s"]
+            last, ranked = hosts[means.index(max(means))], sorted(means)
+            sent = each[last]["sent"] * len(each) / (used["sent"] or 1)
+            cells = [
+                report["label"],
+                phase["phase"],
+                f"{rate:.1f}",
+                f"{rate / (1 - used['idle'] / sum(used[it] for it in STATES)):.0f}",
+                ", ".join(f"{phase['wait_ms'][it] / 1e3:.1f}" for it in ("p50", "p99")),
+                ", ".join(f"{ranked[(len(ranked) - 1) * it // 100]:.1f}" for it in (50, 90, 100)),
+                percentages(used),
+                f"{last}: {percentages(each[last])}; {sent:.2f}",
+                f"{phase['busiest_server_over_mean']:.2f}",
+                ", ".join(f"{cost['cpu_ms'][it]:.0f}" for it in ("servers", "trainers")),
+                f"{cost['bytes'] / 1e6:.0f}",
+                f"{phase['writes']['acknowledgement_ms']['p50'] / 1e3:.2f}",
+                str(phase["failed"]),
+            ]
+            print(f"| {' | '.join(cells)} |")
+
+
+def percentages(used: Counter[str]) -> str:
+    """Computing, sending, on disk, stolen and idle. Sending is the kernel and other processes."""
+    ticks, computing = sum(used[it] for it in STATES), sum(used[it] for it in ROLES.values())
+    waits = [used[it] for it in ("iowait", "steal", "idle")]
+    parts = [computing, ticks - computing - sum(waits), *waits]
+    return ", ".join(f"{100 * it / (ticks or 1):.0f}" for it in parts)
+
+
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["record"]:
@@ -146,5 +201,7 @@ if __name__ == "__main__":
             show_import(Machines(folder), log)
         case ["run", folder, path]:
             show_run(Machines(folder), path)
+        case ["table", folder, *paths]:
+            show_table(Machines(folder), paths)
         case _:
             sys.exit(__doc__)

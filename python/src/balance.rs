@@ -13,10 +13,6 @@ impl Balancer {
         Self(shoal_balance::Balancer::new(ranks, batch_size, in_flight))
     }
 
-    fn lead(&self) -> u32 {
-        self.0.lead()
-    }
-
     fn observe(&mut self, reports: Vec<Option<(u32, f64, f64)>>) {
         let report =
             |(seeds, fetch_s, train_s_per_seed)| Report { seeds, fetch_s, train_s_per_seed };

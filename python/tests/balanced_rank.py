@@ -15,6 +15,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch_geometric.nn import GraphSAGE
 
 import shoal
+from shoal._plan import Timing
 from shoal.torch import LinkNeighborLoader, NeighborLoader, _balance, _presence
 
 RANKS, BATCH, SLOW = 3, 8, 1
@@ -72,6 +73,20 @@ def variants():
         "one seed over": beside_even(lambda **how: nodes(20 * RANKS * BATCH + 1, **how)),
         "one seed short": beside_even(lambda **how: nodes(20 * RANKS * BATCH - 1, **how)),
     }
+
+
+def settling():
+    """The sizes of the first steps, if those are short and if they are long."""
+
+    def report(sizes, step, size, _):
+        fetching = size * (1.0 if rank == SLOW else 0.1)
+        real_report(sizes, step, size, Timing(fetching, waiting, None))
+        sizes._balance.thread.submit(int).result()  # So the report is in before the barrier.
+
+    _balance.Sizes.report, found = report, []
+    for waiting in (0.0, 1.0):  # noqa: B007
+        found.append([len(inputs) for inputs, *_ in steps(nodes())[:5]])
+    return found
 
 
 def times():

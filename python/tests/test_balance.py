@@ -80,6 +80,12 @@ def test_a_slow_rank_takes_fewer_seeds_of_the_same_steps(cluster, reference):
         assert len(own(balanced[SLOW][length])) <= BATCH / 2, variant
 
 
+def test_the_first_step_sizes_the_next_batch_if_steps_are_long(cluster, reference):
+    (seen,) = run(cluster, reference, "settling")
+    # Steps 0 to 2 are asked for before any rank trains on the first.
+    assert seen[SLOW] == [[BATCH] * 4 + [BATCH / 4], [BATCH] * 3 + [BATCH / 4] * 2]
+
+
 def test_the_gradient_is_that_of_equal_batches(cluster, reference):
     (seen,) = run(cluster, reference, "gradients")
     sizes, scaled, unscaled = np.array(seen[SLOW]).T

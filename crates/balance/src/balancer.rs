@@ -15,12 +15,12 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-/// How far a rank's weight moves towards what its reports suggest, in one step. It moves quickly
-/// after a real change, and slowly otherwise, so that noise does not make the batches uneven.
-const QUICK: f64 = 0.7;
-const SLOW: f64 = 0.3;
-/// A suggestion that differs from the weight by more than this share is taken for a real change.
-const CHANGE: f64 = 0.3;
+/// How far a rank's weight rises towards what its reports suggest, in one step and as a logarithm. It falls all the way at
+/// once. Too many seeds on one rank hold up all, whereas too few only add a little to each of the others.
+const RISE: f64 = 0.3;
+/// In a job's first step, ranks differ by chance: in when they began, and in what their caches and connections lacked.
+/// So a rank's time then counts only as far as it is beyond this many times the typical rank's distance from the median.
+const FIRST_SPREAD: f64 = 3.0;
 /// A rank whose weight is within this distance of the typical one, as a logarithm, gets the typical size.
 /// Times vary that much by chance, and a seed costs more on another rank than on its own. From twice
 /// this distance on, the weight counts in full.
@@ -63,16 +63,8 @@ struct Rank {
 impl Balancer {
     /// Starts with equal batches for `ranks` that each fetch `in_flight` batches ahead.
     pub fn new(ranks: usize, batch_size: u32, in_flight: u32) -> Self {
-        // One pause delays all of a rank's batches in flight. They must be a minority of the
-        // suggestions, so that the median ignores them.
-        let suggestions = VecDeque::from(vec![1.0; 2 * in_flight as usize + 1]);
-        Self { batch_size, in_flight, ranks: vec![Rank { weight: 1.0, suggestions }; ranks] }
-    }
-
-    /// The reports on step `n` decide the sizes of step `n + lead()`. That leaves one step for the
-    /// reports to be gathered and one for the sizes to be announced, before the batch is asked for.
-    pub fn lead(&self) -> u32 {
-        self.in_flight + 2
+        let rank = Rank { weight: 1.0, suggestions: VecDeque::new() };
+        Self { batch_size, in_flight, ranks: vec![rank; ranks] }
     }
 
     /// Learns from one step. `reports` is by rank, with `None` for a rank that has not reported.
@@ -91,12 +83,20 @@ impl Balancer {
             fetching.max(train_s * f64::from(report.seeds)).max(INSTANT_S)
         };
         let usual = median(known().map(pace));
-        let batch_size = f64::from(self.batch_size);
-        let sizes = self.sizes();
+        let log_slowness = |report: &Report| (pace(report) / usual).ln();
+        let chance = match self.ranks.iter().all(|rank| rank.suggestions.is_empty()) {
+            true => FIRST_SPREAD * median(known().map(|report| log_slowness(report).abs())),
+            false => 0.0,
+        };
+        // One pause delays all of a rank's batches in flight. They must be a minority of the
+        // suggestions, so that the median ignores them.
+        let remembered = 2 * self.in_flight as usize + 1;
+        let (batch_size, sizes) = (f64::from(self.batch_size), self.sizes());
         for ((rank, report), size) in self.ranks.iter_mut().zip(reports).zip(sizes) {
             let (seeds, slowness) =
-                report.map_or((size, SILENT), |report| (report.seeds, pace(&report) / usual));
-            rank.follow(f64::from(seeds.max(1)) / batch_size / slowness);
+                report.map_or((size, SILENT.ln()), |report| (report.seeds, log_slowness(&report)));
+            let slowness = (slowness - slowness.clamp(-chance, chance)).exp();
+            rank.follow(f64::from(seeds.max(1)) / batch_size / slowness, remembered);
         }
     }
 
@@ -112,11 +112,13 @@ impl Balancer {
 }
 
 impl Rank {
-    fn follow(&mut self, suggestion: f64) {
-        self.suggestions.pop_front();
+    fn follow(&mut self, suggestion: f64, remembered: usize) {
+        if self.suggestions.len() == remembered {
+            self.suggestions.pop_front();
+        }
         self.suggestions.push_back(suggestion);
-        let gap = median(self.suggestions.iter().copied()) - self.weight;
-        self.weight += gap * if gap.abs() > CHANGE * self.weight { QUICK } else { SLOW };
+        let ratio = median(self.suggestions.iter().copied()) / self.weight;
+        self.weight *= ratio.min(ratio.powf(RISE));
     }
 }
 

@@ -6,6 +6,8 @@ use shoal_balance::{Balancer, Piece, Place, Report, bounds, pieces, sizes};
 
 const RANKS: usize = 8;
 const BATCH: u32 = 1000;
+/// The reports on a step decide the sizes of the one that is this much later, as in a loader whose steps are short.
+const LEAD: usize = 4;
 
 /// The sizes of each step, when `slowness(step, rank)` multiplies the time of a fetch. A full batch
 /// usually takes a second to fetch, and `train_s` to train on. `None` is a rank that does not report.
@@ -15,7 +17,7 @@ fn run(
     slowness: impl Fn(usize, usize) -> Option<f64>,
 ) -> Vec<Vec<u32>> {
     let mut balancer = Balancer::new(RANKS, BATCH, 2);
-    let mut dealt = vec![balancer.sizes(); balancer.lead() as usize];
+    let mut dealt = vec![balancer.sizes(); LEAD];
     for step in 0..steps {
         let report = |(rank, &seeds): (usize, &u32)| {
             let fetch_s = slowness(step, rank)? * (f64::from(seeds) / f64::from(BATCH)).powf(0.8);
@@ -37,6 +39,27 @@ fn a_rank_that_becomes_slow_is_soon_relieved_and_later_gets_its_seeds_back() {
     let times = 2.0 * (f64::from(dealt[100][3]) / f64::from(dealt[100][0])).powf(0.8);
     assert!((times - 1.0).abs() < 0.05, "{:?}", dealt[100]);
     assert!(dealt[200][3].abs_diff(BATCH) < 20, "{:?}", dealt[200]);
+}
+
+#[test]
+fn the_first_step_relieves_a_rank_that_stands_out() {
+    let dealt = run(20, 0.0, |_, rank| Some(if rank == 3 { 2.0 } else { 1.0 }));
+    let time_over_usual = |sizes: &[u32]| 2.0 * (f64::from(sizes[3]) / f64::from(sizes[0])).powf(0.8);
+    assert!(dealt[LEAD..].iter().all(|sizes| time_over_usual(sizes) < 1.16), "{dealt:?}");
+}
+
+#[test]
+fn a_first_step_in_which_all_differ_moves_no_seed() {
+    let first = |rank| 0.5 * 1.3_f64.powi(rank as i32);
+    let dealt = run(20, 0.0, |step, rank| Some(if step == 0 { first(rank) } else { 1.0 }));
+    assert!(dealt.iter().all(|sizes| *sizes == [BATCH; RANKS]), "{dealt:?}");
+}
+
+#[test]
+fn a_change_is_followed_in_full_as_soon_as_it_has_outlasted_a_pause() {
+    let dealt = run(40, 0.0, |step, rank| Some(if rank == 3 && step >= 20 { 2.0 } else { 1.0 }));
+    assert_eq!(dealt[21 + LEAD], [BATCH; RANKS]);
+    assert!(dealt[22 + LEAD][3] * 2 <= dealt[22 + LEAD][0] + 1, "{dealt:?}");
 }
 
 #[test]

@@ -57,7 +57,6 @@ mod named_write;
 mod names;
 mod net;
 mod options;
-mod pacing;
 mod pairs;
 mod process;
 mod progress;

@@ -16,7 +16,7 @@ use std::time::Duration;
 /// How often a server tells a waiting client its standing, and a client that has a turn says that it is alive.
 pub const STANDING_EVERY: Duration = Duration::from_millis(500);
 /// A batch should take at most this share of its timeout, which leaves the rest for faults.
-const FAIR_SHARE: f32 = 0.2;
+const FAIR_SHARE: f32 = 1.0 / 3.0;
 /// A batch that takes more than this share is slow, even if no batch like it has been faster.
 const MOST_SHARE: f32 = 0.6;
 /// No batch that took less than this is slow. A client with a tiny timeout must not throttle the others.
@@ -26,7 +26,7 @@ pub const ALWAYS_FAIR: Duration = Duration::from_millis(250);
 /// its trainer's link, gains nothing if others wait.
 pub fn fair_time(timeout: Duration, fastest: Duration) -> Duration {
     let by_size = (2 * fastest).min(timeout.mul_f32(MOST_SHARE));
-    timeout.mul_f32(FAIR_SHARE).max(ALWAYS_FAIR).max(by_size)
+    timeout.mul_f32({ static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var("FAIR").map_or(FAIR_SHARE, |it| it.parse().unwrap())) }).max(ALWAYS_FAIR).max(by_size)
 }
 
 /// Whether a batch took so long that it is slow whatever its size.

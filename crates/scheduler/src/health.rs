@@ -255,7 +255,7 @@ impl Health {
 
     /// The opinion of one of a partition's replicas, of which there may be `many`.
     pub(crate) fn opinion_among(&self, server: ServerId, many: bool, now: Instant) -> Opinion {
-        let crowding = if many { CROWDING_AMONG_MANY } else { CROWDING };
+        let crowding = if many { CROWDING_AMONG_MANY } else { crate::knob!("CROWD", CROWDING) };
         let record = self.servers.get(&server).copied().unwrap_or_default();
         let host_price =
             if record.location == Location::Local { 1.0 } else { self.hosts.price(server) };
@@ -377,7 +377,7 @@ impl Health {
         self.credit.earn();
         let record = self.servers.entry(server).or_default();
         record.strikes = 0;
-        record.busy += (busy as f32 - record.busy) / 2.0;
+        record.busy += (busy as f32 - record.busy) * crate::knob!("BGAIN", 1.0);
     }
 
     /// Records that a server was unreachable, slow or behind.

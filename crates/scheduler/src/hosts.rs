@@ -15,7 +15,7 @@ use shoal_protocol::urgency::Pace;
 const GAIN: f32 = 0.25;
 /// Work on a server counts as more costly the slower its host's trainers are. The factor, its *price*,
 /// is the host's time for each node over the mean of all hosts, to this power.
-const STEEPNESS: f32 = 4.0;
+const STEEPNESS: f32 = 2.0;
 /// The bounds on the natural logarithm of that price. They are narrow enough that a server which is
 /// itself slow still costs more than one whose trainers are only behind.
 const LOG_PRICES: (f32, f32) = (-1.0, 2.0);
@@ -24,6 +24,8 @@ const LOG_PRICES: (f32, f32) = (-1.0, 2.0);
 #[derive(Default)]
 pub struct Hosts {
     own_pace: Option<f32>,
+    /// How long this client's last large batch took.
+    last_batch: Duration,
     /// The logarithm of each host's pace, and when it was heard.
     log_paces: BTreeMap<ServerId, (f32, Instant)>,
     /// The mean of those, as of the last reply.
@@ -38,7 +40,8 @@ impl Hosts {
     pub fn delivered(&mut self, nodes: usize, took: Duration) {
         let pace = took.as_nanos() as f32 / nodes as f32;
         let mean = self.own_pace.get_or_insert(pace);
-        *mean += GAIN * (pace - *mean);
+        *mean += crate::knob!("PGAIN", GAIN) * (pace - *mean);
+        self.last_batch = took;
     }
 
     /// Records the pace of a server's host, as given in that server's reply.
@@ -47,7 +50,8 @@ impl Hosts {
             Some(Pace(pace)) => self.log_paces.insert(server, ((pace.max(1) as f32).ln(), now)),
             None => self.log_paces.remove(&server),
         };
-        self.log_paces.retain(|_, (_, then)| now.saturating_duration_since(*then) < Pace::KEPT_FOR);
+        let kept_for = Pace::KEPT_FOR.max(self.last_batch * crate::knob!("KEPT", 8.0) as u32);
+        self.log_paces.retain(|_, (_, then)| now.saturating_duration_since(*then) < kept_for);
         let sum: f32 = self.log_paces.values().map(|it| it.0).sum();
         self.mean = sum / self.log_paces.len().max(1) as f32;
     }
@@ -55,7 +59,7 @@ impl Hosts {
     /// What work on a server costs the job, as a multiple of the same on an ordinary host.
     pub fn price(&self, server: ServerId) -> f32 {
         let behind = self.log_paces.get(&server).map_or(0.0, |it| it.0 - self.mean);
-        (STEEPNESS * behind).clamp(LOG_PRICES.0, LOG_PRICES.1).exp()
+        (crate::knob!("STEEP", STEEPNESS) * behind).clamp(LOG_PRICES.0, LOG_PRICES.1).exp()
     }
 }
 

@@ -16,6 +16,7 @@
 //! | the choice of an epoch, and when a read starts again | `read`, `evidence` |
 //! | sending, hedging, retrying and cancelling calls | `round`, `call` |
 //! | how many hedges a process may send | `credit` |
+//! | whether a batch waits for a turn, and how many are given | `pacing`, `turn_limit` |
 //! | when a partition counts as lost | `round::lost` |
 //! | having a teller confirm the epoch | `round::roll_call` |
 //! | which replica gets a piece | `plan` |
@@ -31,10 +32,12 @@ mod health;
 mod hosts;
 mod keepers;
 mod lag;
+mod pacing;
 mod plan;
 mod read;
 mod round;
 mod step;
+mod turn_limit;
 mod window;
 
 pub use call::Ask;
@@ -42,6 +45,12 @@ pub use credit::Credit;
 pub use health::{Health, Location};
 pub use keepers::{deputies, keepers};
 pub use lag::Lag;
+pub use pacing::{Entry, Pacing};
 pub use read::{Burden, Next, Read, Wanted};
 pub use round::{Action, ColdStart, Context, Limits, Lost, Round, Stop};
 pub use step::Step;
+pub use turn_limit::{Ended, TurnLimit};
+
+/// TEMPORARY
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())) }}; }

@@ -23,6 +23,8 @@ use crate::health::{Location, Opinion};
 const CALL_COST: (usize, usize) = (256 << 10, 1 << 20);
 /// A call that costs less than this is small.
 pub const SMALL_COST: usize = CALL_COST.0;
+/// A call that costs this much is worth its fixed cost in any round.
+pub const LARGE_COST: usize = CALL_COST.1;
 /// Once a round has this many calls to keep servers busy, more would only add to its cost.
 const ENOUGH_CALLS: usize = 24;
 /// The fixed cost of a small call is this many times higher on a server that has already answered this

@@ -1,25 +1,27 @@
 //! Divides each step's seeds among the trainers in a balanced phase, in which slow trainers get fewer.
 //! It runs in the conductor.
 //!
-//! `shoal_balance` decides how many seeds each trainer gets and from whom, as many steps ahead as it
-//! does for the PyTorch loaders. But a trainer here knows only its own seeds, so they are exchanged
-//! through the conductor. It first tells a slow trainer how many seeds to keep in a later step. The
-//! trainer sends the rest (its *spare* seeds) with a later arrival at the barrier. The conductor passes
-//! them to faster trainers when that step may begin.
+//! `shoal_balance` decides how many seeds each trainer gets and from whom. As in the PyTorch loaders, it goes by the
+//! last step that all have completed when a batch is asked for. But a trainer here knows only its own seeds, so they are
+//! exchanged through the conductor. When a trainer arrives at the barrier, it sends those that it could be relieved of
+//! in the step that the meeting lets begin (its *spare* seeds).
 
 use std::collections::BTreeMap;
 
-use shoal_balance::{Balancer, Place, pieces};
+use shoal_balance::{Balancer, Place, bounds, pieces};
 
 use crate::link::{Fetched, Hand};
 use crate::logs::Deal;
 use crate::plan::{BATCH_SIZE, IN_FLIGHT};
 
+/// The seeds of its own batch that a trainer keeps in any case.
+pub(crate) fn always_kept() -> usize {
+    *bounds(BATCH_SIZE).start() as usize
+}
+
 pub(crate) struct Dealer {
     balancer: Balancer,
     places: Vec<Place>,
-    /// Each trainer's number of seeds, for the steps that have been decided and have not begun.
-    sizes: BTreeMap<u64, Vec<u32>>,
     /// What each trainer has reported about the steps that not all have completed.
     fetched: BTreeMap<u64, Vec<Option<Fetched>>>,
 }
@@ -29,7 +31,6 @@ impl Dealer {
         Self {
             balancer: Balancer::new(homes.len(), BATCH_SIZE, IN_FLIGHT as u32),
             places: homes.iter().map(|&home| Place { home, local: Vec::new() }).collect(),
-            sizes: BTreeMap::new(),
             fetched: BTreeMap::new(),
         }
     }
@@ -49,25 +50,19 @@ impl Dealer {
         let fetched = self.fetched.remove(&step).unwrap_or_else(|| vec![None; ranks]);
         let reports = fetched.iter().map(|fetched| Some(fetched.as_ref()?.report));
         self.balancer.observe(&Vec::from_iter(reports));
-        let later = self.balancer.sizes();
-        assert_eq!(u64::from(self.balancer.lead()), 2 * IN_FLIGHT, "`Hand` relies on this lead");
-        self.sizes.insert(step + 2 * IN_FLIGHT, later.clone());
-
-        let sizes = self.sizes.remove(&(step + IN_FLIGHT));
-        let sizes = sizes.unwrap_or_else(|| vec![BATCH_SIZE; ranks]);
+        let sizes = self.balancer.sizes();
         let mut deal = pieces(&sizes, BATCH_SIZE, &self.places);
-        let hands = deal.iter_mut().zip(later).enumerate().map(|(rank, (pieces, later))| {
+        let hands = deal.iter_mut().enumerate().map(|(rank, pieces)| {
             // The spare seeds of a trainer that has been lost are left out.
             pieces.retain(|it| it.of as usize == rank || fetched[it.of as usize].is_some());
             let mut taken = Vec::new();
             for piece in pieces.iter().skip(1) {
-                let kept = sizes[piece.of as usize];
                 let spare = fetched[piece.of as usize].iter().flat_map(|it| &it.spare);
                 taken.extend(
-                    spare.skip((piece.seeds.start - kept) as usize).take(piece.seeds.len()),
+                    spare.skip(piece.seeds.start as usize - always_kept()).take(piece.seeds.len()),
                 );
             }
-            Hand { kept: sizes[rank].min(BATCH_SIZE), taken, kept_later: later.min(BATCH_SIZE) }
+            Hand { kept: sizes[rank].min(BATCH_SIZE), taken }
         });
         let hands = hands.collect();
         (deal, hands)
@@ -87,14 +82,14 @@ mod tests {
             Vec::from_iter(first..first + i64::from(BATCH_SIZE))
         };
         let mut dealer = Dealer::new(&[None; 3]);
-        let even = Hand { kept: BATCH_SIZE, taken: Vec::new(), kept_later: BATCH_SIZE };
+        let even = Hand { kept: BATCH_SIZE, taken: Vec::new() };
         let mut hands = vec![vec![even; 3]; IN_FLIGHT as usize];
         for step in 0..20 {
             for (rank, hand) in (0..).zip(&hands[step as usize]) {
                 let seeds = hand.kept + hand.taken.len() as u32;
                 let fetch_s = f64::from(seeds * if rank == 1 { 3 } else { 1 });
                 let report = Report { seeds, fetch_s, train_s_per_seed: 0.0 };
-                let spare = batch(rank, step + IN_FLIGHT).split_off(hand.kept_later as usize);
+                let spare = batch(rank, step + IN_FLIGHT).split_off(always_kept());
                 dealer.arrive(rank, step, Fetched { report, local_partitions: Vec::new(), spare });
             }
             let (deal, next) = dealer.meet(step);

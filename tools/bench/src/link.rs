@@ -18,7 +18,7 @@ use crate::plan::Phase;
 use crate::{Moment, Plan};
 
 /// Changes whenever a message or the workload does.
-pub(crate) const VERSION: u32 = 5;
+pub(crate) const VERSION: u32 = 6;
 
 const MAX_LINE_BYTES: u64 = 1 << 20;
 
@@ -66,8 +66,6 @@ pub(crate) struct Hand {
     pub(crate) kept: u32,
     /// The seeds that it fetches for slower trainers.
     pub(crate) taken: Vec<i64>,
-    /// What `kept` will be `IN_FLIGHT` steps later.
-    pub(crate) kept_later: u32,
 }
 
 /// In a balanced phase, what a trainer says of a step when it arrives at the barrier.
@@ -75,7 +73,7 @@ pub(crate) struct Hand {
 pub(crate) struct Fetched {
     pub(crate) report: Report,
     pub(crate) local_partitions: Vec<u32>,
-    /// The seeds of its batch `IN_FLIGHT` steps later that it leaves to other trainers.
+    /// The seeds of its batch `IN_FLIGHT` steps later that it could leave to other trainers.
     pub(crate) spare: Vec<i64>,
 }
 

@@ -17,6 +17,8 @@ pub struct Batch {
     pub read: Read,
     pub record: Record,
     pub began: Time,
+    /// Its size, as a multiple of the usual.
+    pub scale: f64,
     pub is_empty: bool,
     pub is_snapshot: bool,
     pub has_unknown_node: bool,
@@ -83,7 +85,7 @@ impl Batch {
         }
         let (nodes, work) = match self.step.and_then(|step| shape.hops.get(step)) {
             Some(&(nodes, edges)) => {
-                (nodes, Work { node_bytes: 4 * edges, node_edges: edges, ..small })
+                (nodes, Work { node_bytes: shape.edge_bytes * edges, node_edges: edges, ..small })
             }
             None => {
                 let (node_bytes, chunk_nodes) = (shape.row_bytes, (56 << 10) / shape.row_bytes);
@@ -91,7 +93,7 @@ impl Batch {
             }
         };
         self.begin_round(nodes, work, trainer, world);
-        Ok(labelled as f64 * world.scenario.machines.edge_ns)
+        Ok(labelled as f64 * self.scale * world.scenario.machines.edge_ns)
     }
 
     fn begin_round(
@@ -107,7 +109,7 @@ impl Batch {
             .map(|at| {
                 let share =
                     shares[at] * (1.0 - home_share) + home_share * f64::from(at == trainer.home);
-                let mean = share * nodes as f64;
+                let mean = share * nodes as f64 * self.scale;
                 // The random term gives the size about the variance that it would have if each node
                 // chose its partition independently.
                 (mean + mean.sqrt() * 3.5 * (random.f64() - 0.5) + random.f64()) as usize
@@ -164,7 +166,7 @@ impl Batch {
         self.starved = 0;
         world.tally.calls += 1;
         if is_new_connection {
-            trainer.compute(world.scenario.machines.handshake_ns, world.clock.now);
+            trainer.compute(world.scenario.machines.handshake_ns, world);
         }
     }
 

@@ -17,7 +17,7 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId};
 
 use crate::clock::{Clock, Event, MILLISECOND, Time};
 use crate::scenario::{Layout, Machines, Scenario};
-use crate::servers::{Server, Servers};
+use crate::servers::{Server, Servers, User};
 
 const SLICE_BYTES: usize = 220 << 10;
 const UNREAD_SLICES: u8 = 2;
@@ -79,6 +79,7 @@ pub struct Call {
     pub request: Request,
     arrived: Option<Time>,
     next_ask: usize,
+    last: Time,
     /// The server has sent its last slice.
     ended: bool,
     unread: u8,
@@ -112,6 +113,7 @@ impl Calls {
             answer_bytes,
             arrived: None,
             next_ask: 0,
+            last: 0,
             ended: false,
             unread: 0,
             on_the_way,
@@ -147,7 +149,8 @@ impl Calls {
     ) {
         let Layout::Beside { coupling } = self.layout else { return };
         let host = servers.get(host);
-        let link_ns = f64::from(bytes) * 1e9 / self.machines.link_bytes_per_s / host.speed;
+        let speed = host.speed_for(User::Link, clock.now);
+        let link_ns = f64::from(bytes) * 1e9 / self.machines.link_bytes_per_s / speed;
         host.link.reserve(clock.now, (coupling * link_ns) as Time, false);
         let received = host.inbound.reserve(clock.now, link_ns as Time, false);
         clock.schedule(received, Event::Deliver(id));
@@ -230,10 +233,11 @@ impl Calls {
                 + (nodes * work.node_edges) as f64 * machines.edge_ns
                 + f64::from(call.ended) * machines.call_ns
                 + f64::from(std::mem::take(is_new_connection)) * machines.handshake_ns;
-            let speed = server.speed * if now < server.slow_until { 0.1 } else { 1.0 };
-            let one_core = core_ns / speed;
+            let fault = if now < server.slow_until { 0.1 } else { 1.0 };
+            let speed = |user| server.speed_for(user, now) * fault;
+            let one_core = core_ns / speed(User::Server);
             let all_cores = (one_core / machines.server_cores) as Time;
-            let link_ns = slice.bytes as f64 * 1e9 / machines.link_bytes_per_s / speed;
+            let link_ns = slice.bytes as f64 * 1e9 / machines.link_bytes_per_s / speed(User::Link);
             // A slice waits for the cores and for the link at the same time, and leaves when both are
             // done. The cores are one queue with their combined speed, but a slice can use only one
             // core, so its own time is counted at that speed.
@@ -249,6 +253,11 @@ impl Calls {
             };
             let leaves = sent.max(computed + one_core as Time);
             clock.schedule(leaves + machines.round_trip / 2, event);
+            if work.is_rows && !is_local {
+                let keep = (-((now - server.delay.2) as f64) / 1e9 / f64::from(shoal_scheduler::knob!("TAU", 0.5))).exp();
+                let dt = now - std::mem::replace(&mut call.last, now).max(arrived);
+                server.delay = (server.delay.0 * keep + dt as f64, server.delay.1 * keep + slice.bytes as f64, now);
+            }
             server.sent_bytes += slice.bytes as u64;
             server.calls -= u32::from(call.ended);
             call.unread += 1;

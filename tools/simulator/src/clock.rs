@@ -34,6 +34,10 @@ pub enum Event {
     Fault(u32),
     BeginMeasuring,
     EndMeasuring,
+    /// A reader that was queued is given its turn.
+    Turn(u32),
+    /// The time that the hypervisor takes from each host changes.
+    Steal,
 }
 
 pub struct Clock {
@@ -73,6 +77,10 @@ pub struct Resource {
 }
 
 impl Resource {
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.bulk_until > now
+    }
+
     /// Queues a job that is ready at time `at` and lasts `takes`, and returns when it ends.
     pub fn reserve(&mut self, at: Time, takes: Time, urgent: bool) -> Time {
         self.bulk_until = self.bulk_until.max(at) + takes;

@@ -64,6 +64,11 @@ impl Schedule {
             Faults::Isolated => vec![on_first(scenario.warm_up, for_ever, Kind::Isolate)],
             Faults::ZoneKilled => on_zone(scenario.warm_up / 2, Kind::Kill),
             Faults::ZonePaused => on_zone(scenario.warm_up, Kind::Pause),
+            Faults::Stall(lasts) => {
+                let (at, kind) = (scenario.warm_up - lasts, Kind::Pause);
+                let servers = (0..scenario.servers as u32).map(ServerId);
+                servers.map(|server| Fault { at, lasts, kind, server }).collect()
+            }
             Faults::Survivable(rate) | Faults::Harsh(rate) => {
                 let count = (rate * scenario.duration as f64 / SECOND as f64) as usize;
                 (0..count).map(|_| any_fault(scenario, random)).collect()

@@ -12,6 +12,8 @@
 //! | the machines, the batch and the load | `scenario`, `presets` |
 //! | what a server answers, and when | `servers`, `calls` |
 //! | what a trainer does, and what it costs | `trainer`, `reader`, `batch`, `barrier` |
+//! | cores that a host's processes share | `cores` |
+//! | the queue for turns | `giver` |
 //! | the faults | `faults` |
 //! | what counts as a wrong or late read | `judge` |
 
@@ -19,7 +21,9 @@ mod barrier;
 mod batch;
 mod calls;
 mod clock;
+mod cores;
 mod faults;
+mod giver;
 mod judge;
 mod outcome;
 pub mod presets;

@@ -1,6 +1,7 @@
 //! The scenarios that the command line and the tests run.
 
 use crate::clock::{MILLISECOND, SECOND};
+use crate::cores::Sharing;
 use crate::scenario::{Batch, Faults, Layout, Machines, Scenario};
 
 /// The standard set of scenarios, on which changes to the scheduler's policies are compared.
@@ -42,12 +43,26 @@ const SMALL: Machines = Machines {
     byte_ns: 4.8,
     edge_ns: 45.0,
     handshake_ns: 1e6,
+    sharing: None,
 };
 
 /// Virtual machines with five cores, each for a server and three trainers. The link's speed is for both
 /// directions together, and already allows for the CPU time that the network takes.
 const HOSTS: Machines =
     Machines { link_bytes_per_s: 950e6, byte_ns: 0.8, edge_ns: 25.0, call_ns: 50e3, ..SMALL };
+
+/// Virtual machines with four cores, each for a server and three or four trainers, at the costs that U8 had on 64 of them.
+const FOUR_CORES: Machines = Machines {
+    server_cores: 4.0,
+    trainer_cores: 2,
+    speed_spread: 1.3,
+    link_bytes_per_s: 1050e6,
+    call_ns: 100e3,
+    byte_ns: 1.1,
+    edge_ns: 120.0,
+    sharing: Some(Sharing { cores: 3.7, tunnel_threads: 2.5, steal: 0.08, very_slow: 1 }),
+    ..SMALL
+};
 
 /// Servers with links of 25 Gbit/s and enough cores to fill them.
 const LARGE: Machines = Machines {
@@ -60,13 +75,14 @@ const LARGE: Machines = Machines {
     byte_ns: 0.25,
     edge_ns: 25.0,
     handshake_ns: 0.3e6,
+    sharing: None,
 };
 
 /// A batch of 1,024 seeds with fanouts 15, 10 and 5 on the benchmark's graph of 100 million edges (size
 /// M). Its rows are those that miss a cache of 2% of all rows.
 fn batch_of_m() -> Batch {
     let hops = vec![(1024, 12), (11_000, 9), (90_000, 5)];
-    Batch { seeds: 1024, hops, rows: 290_000, row_bytes: 264, home_share: 0.0, mixed: false }
+    Batch { seeds: 1024, hops, rows: 290_000, row_bytes: 264, edge_bytes: 4, home_share: 0.0, mixed: false }
 }
 
 /// Such a batch on the benchmark's graph of a billion edges (size L).
@@ -77,6 +93,12 @@ fn batch_of_l() -> Batch {
 /// Such a batch on a graph a quarter the size of L, with seeds from the trainer's home partition.
 fn batch_of_home() -> Batch {
     Batch { rows: 200_000, home_share: 0.3, ..batch_of_m() }
+}
+
+/// A batch of U8 on L: 1.15 million nodes and 234 MB.
+fn batch_of_u8() -> Batch {
+    let hops = vec![(1024, 17), (17_000, 11), (190_000, 6)];
+    Batch { hops, rows: 1_070_000, row_bytes: 188, edge_bytes: 24, ..batch_of_m() }
 }
 
 fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) -> Scenario {
@@ -90,6 +112,9 @@ fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) ->
         in_flight: 2,
         batches_per_s: None,
         barrier: false,
+        balance: false,
+        takes_turns: false,
+        timeout: 5 * SECOND,
         layout: Layout::Apart,
         machines,
         batch,
@@ -181,12 +206,49 @@ pub fn named(name: &str, seed: u64) -> Option<Scenario> {
         "readers-248-zone-paused" => Scenario { faults: Faults::ZonePaused, ..one_core(248, true) },
         "readers-248" => one_core(248, true),
         "readers-1000" => one_core(1000, true),
+        _ if name.starts_with("u8") => u8(name)?,
         _ => {
             let (servers, trainers) = name.split_once('x')?;
             let servers = servers.parse().ok().filter(|&servers| servers >= 3)?;
             cluster(servers, trainers.parse().ok()?, SMALL, batch_of_m())
         }
     })
+}
+
+/// 200 trainers of U8 beside 64 servers. Words after `u8`, as in `u8-rough-barrier`, each change one thing.
+fn u8(name: &str) -> Option<Scenario> {
+    let mut it = Scenario {
+        layout: Layout::Beside { coupling: 1.0 },
+        takes_turns: true,
+        timeout: 20 * SECOND,
+        warm_up: 30 * SECOND,
+        duration: 75 * SECOND,
+        ..cluster(64, 200, FOUR_CORES, batch_of_u8())
+    };
+    for word in name.split('-').skip(1) {
+        let sharing = it.machines.sharing.as_mut()?;
+        match word {
+            "barrier" => it.barrier = true,
+            "balanced" => (it.barrier, it.balance) = (true, true),
+            "rough" => (sharing.steal, sharing.very_slow) = (0.13, 4),
+            "equal" => (sharing.steal, sharing.very_slow, it.machines.speed_spread) = (0.0, 0, 1.0),
+            "unadmitted" => it.takes_turns = false,
+            "hurried" => it.timeout = 5 * SECOND,
+            "overload" => it.in_flight = 12,
+            "stall" => {
+                it.faults = Faults::Stall(it.timeout + 2 * SECOND);
+                it.warm_up = it.timeout + 17 * SECOND;
+                it.duration = it.warm_up + 15 * SECOND;
+            }
+            "zone" => it.faults = Faults::ZoneKilled,
+            "start" => (it.warm_up, it.duration) = (0, 15 * SECOND),
+            "quarter" => (it.servers, it.partitions, it.trainers) = (16, 16, 50),
+            "short" => (it.warm_up, it.duration) = (15 * SECOND, 45 * SECOND),
+            "long" => it.duration += 60 * SECOND,
+            _ => return None,
+        }
+    }
+    Some(it)
 }
 
 /// Machines of one core, each with a trainer that asks for rows of 8 bits.

@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use shoal_balance::Report;
 use shoal_protocol::{Error, ServerId};
-use shoal_scheduler::{Action, Context, Limits, Read, Wanted};
+use shoal_scheduler::{Action, Context, Ended, Entry, Limits, Read, Wanted};
 use shoal_types::Epoch;
 
 use crate::batch::Batch;
@@ -15,7 +16,8 @@ use crate::outcome::Tally;
 use crate::servers::{epoch_at, replaced_at};
 use crate::trainer::{CONNECTIONS_PER_SERVER, Surroundings, Trainer};
 
-const TIMEOUT: Time = 5 * SECOND;
+/// A trainer's other batches wait for its first for this long, in the scenarios of shared cores.
+const RAMP_WAIT: Time = 2 * SECOND;
 /// The client aims to end a read this long before its timeout.
 const MARGIN: Time = 100 * MILLISECOND;
 /// A read that finds all connections to a server in use tries again at intervals of the first duration.
@@ -37,6 +39,8 @@ pub struct Reader {
     /// The number of its batch among the trainer's.
     turn: usize,
     is_at_barrier: bool,
+    /// If its batch has asked for a turn: whether it had to wait, and whether it asked as a straggler.
+    ticket: Option<(Entry, bool)>,
 }
 
 impl Reader {
@@ -58,7 +62,7 @@ impl Reader {
             return;
         }
         self.wakes_at = Time::MAX;
-        let Some(batch) = &mut self.batch else { return self.begin(trainer, world) };
+        let Some(batch) = &mut self.batch else { return self.ask_for_turn(trainer, world) };
         let mut work_ns = 0.0;
         if let Some((since, until)) = self.waiting.take() {
             batch.read.round().waited(Duration::from_nanos(now.min(until) - since));
@@ -108,7 +112,8 @@ impl Reader {
                 }
             }
         }
-        self.sleep_until(trainer.compute(work_ns, now), &mut world.clock);
+        let computed = trainer.compute(work_ns, world);
+        self.sleep_until(computed, &mut world.clock);
     }
 
     fn sleep_until(&mut self, at: Time, clock: &mut Clock) {
@@ -132,6 +137,7 @@ impl Reader {
         }
         self.is_at_barrier = false;
         self.due = match scenario.batches_per_s {
+            None if scenario.machines.sharing.is_some() && self.turn > 0 => now.max(RAMP_WAIT),
             None => now,
             Some(rate) => {
                 let period = (scenario.trainers as f64 / rate * 1e9) as Time;
@@ -145,7 +151,44 @@ impl Reader {
         }
     }
 
-    fn begin(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
+    /// Begins the batch that is due, unless it must wait in the giver's queue.
+    fn ask_for_turn(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
+        let now = world.clock.instant(world.clock.now);
+        if world.scenario.takes_turns && trainer.pacing.needs_turn(now) {
+            let is_straggler = trainer.pacing.is_straggler;
+            let is_given = world.giver.ask(self.id, is_straggler);
+            self.ticket =
+                Some((if is_given { Entry::AtOnce } else { Entry::Queued }, is_straggler));
+            if !is_given {
+                return;
+            }
+        }
+        self.begin(trainer, world);
+    }
+
+    /// Tells the trainer's pacing and the giver how a batch went.
+    fn give_verdict(
+        &mut self,
+        (took, is_delivered): (Time, bool),
+        trainer: &mut Trainer,
+        world: &mut Surroundings,
+    ) {
+        let (ticket, now) = (self.ticket.take(), world.clock.instant(world.clock.now));
+        let [took, timeout] = [took, world.scenario.timeout].map(Duration::from_nanos);
+        let (shape, entry) = (0, ticket.map_or(Entry::WithoutTurn, |it| it.0));
+        let verdict = match is_delivered {
+            true => Some(trainer.pacing.delivered(shape, took, timeout, entry, now)),
+            false => trainer.pacing.failed(took),
+        };
+        if let Some((_, is_straggler)) = ticket {
+            let ended = verdict.map(|verdict| Ended { verdict, shape, took, timeout });
+            world.giver.end(is_straggler, ended, &mut world.clock);
+        }
+    }
+
+    pub fn begin(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
+        let (timeout, usual_size) = (world.scenario.timeout, world.scenario.batch.seeds as f64);
+        let size = world.barrier.size(self.turn, trainer.number);
         let (now, partitions) = (world.clock.now, world.scenario.partitions);
         let mut sometimes = || world.scenario.batch.mixed && world.random.u8(..8) == 0;
         let (is_empty, has_unknown_node) = (sometimes(), sometimes());
@@ -155,8 +198,8 @@ impl Reader {
         }
         let is_snapshot = sometimes() && trainer.seen > Epoch::IMPORT;
         let wanted = if is_snapshot { Wanted::Exactly } else { Wanted::Newest }(trainer.seen);
-        let deadline = world.clock.instant(now + TIMEOUT - MARGIN);
-        let limits = Limits { deadline, timeout: Duration::from_nanos(TIMEOUT), hedging: true };
+        let deadline = world.clock.instant(now + timeout - MARGIN);
+        let limits = Limits { deadline, timeout: Duration::from_nanos(timeout), hedging: true };
         let mut batch = Batch {
             read: Read::new(
                 partitions,
@@ -167,6 +210,7 @@ impl Reader {
             ),
             record: Record::new(wanted, partitions),
             began: now,
+            scale: size.map_or(1.0, |size| f64::from(size) / usual_size),
             is_empty,
             is_snapshot,
             has_unknown_node,
@@ -181,27 +225,30 @@ impl Reader {
     }
 
     fn end(&mut self, result: Result<(), Error>, trainer: &mut Trainer, world: &mut Surroundings) {
-        let Batch { read, mut record, began, is_snapshot, .. } =
+        let Batch { read, mut record, began, scale, is_snapshot, .. } =
             self.batch.take().expect("it ends once");
-        let (now, epoch, Tally { outcome, waits, batches, .. }) =
+        self.give_verdict((world.clock.now - began, result.is_ok()), trainer, world);
+        let timeout = world.scenario.timeout;
+        let (now, epoch, Tally { outcome, waits, queued, batches, moved, .. }) =
             (world.clock.now, read.epoch(), &mut world.tally);
         outcome.reads += 1;
         let lag = read.lag().at(world.clock.instant(now));
         let violation = match result {
-            _ if now > began + TIMEOUT => Some("it ended after its deadline".to_owned()),
+            _ if now > began + timeout => Some("it ended after its deadline".to_owned()),
             Ok(()) => {
                 trainer.seen = trainer.seen.max(epoch);
                 if (world.scenario.warm_up..world.scenario.duration).contains(&now) {
                     waits.push(now - self.due);
-                    *batches.entry(trainer.number).or_default() += 1;
+                    queued.push(began - self.due);
+                    *batches.entry(trainer.number).or_default() += scale;
+                    *moved += (1.0 - scale).max(0.0);
                 }
-                trainer
-                    .health
-                    .delivered(world.scenario.batch.rows, Duration::from_nanos(now - began));
+                let nodes = (world.scenario.batch.rows as f64 * scale) as usize;
+                trainer.health.delivered(nodes, Duration::from_nanos(now - began));
                 record.flaw(epoch, Some(lag), &trainer.map, now)
             }
             Err(Error::UnknownNode { .. }) => record.flaw(epoch, None, &trainer.map, now),
-            Err(Error::EpochExpired(_)) if is_snapshot && replaced_at(epoch) + TIMEOUT < now => {
+            Err(Error::EpochExpired(_)) if is_snapshot && replaced_at(epoch) + timeout < now => {
                 None
             }
             Err(error) => {
@@ -214,7 +261,12 @@ impl Reader {
             format!("a read from {} to {} ms: {what}", began / MILLISECOND, now / MILLISECOND)
         };
         outcome.violations.extend(violation.map(describe));
-        if world.scenario.barrier && world.barrier.arrive(self.turn, world.scenario.trainers) {
+        let report = Report {
+            seeds: (world.scenario.batch.seeds as f64 * scale).round() as u32,
+            fetch_s: Duration::from_nanos(now - self.due).as_secs_f64(),
+            train_s_per_seed: 0.0,
+        };
+        if world.scenario.barrier && world.barrier.arrive(self.turn, trainer.number, report) {
             world.clock.schedule(now + world.scenario.machines.round_trip, Event::Met);
         }
         self.take_turn(trainer, world);

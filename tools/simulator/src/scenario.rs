@@ -1,6 +1,7 @@
 //! Everything that defines a run, apart from its seed.
 
 use crate::clock::Time;
+use crate::cores::Sharing;
 
 /// A cluster, its load and its faults.
 #[derive(Clone, Debug)]
@@ -21,6 +22,11 @@ pub struct Scenario {
     pub(crate) batches_per_s: Option<f64>,
     /// Whether a batch may begin only once all trainers have the one that came `in_flight` before it.
     pub(crate) barrier: bool,
+    /// Whether slow trainers then get fewer seeds.
+    pub(crate) balance: bool,
+    /// Whether batches wait for turns, as a loader's do. Their timeout then counts from their turn.
+    pub(crate) takes_turns: bool,
+    pub(crate) timeout: Time,
     pub(crate) layout: Layout,
     pub(crate) machines: Machines,
     pub(crate) batch: Batch,
@@ -61,6 +67,8 @@ pub struct Machines {
     pub edge_ns: f64,
     /// What a TLS handshake costs a core, at either end.
     pub handshake_ns: f64,
+    /// If set, a host's server, trainers and link compete for its cores.
+    pub sharing: Option<Sharing>,
 }
 
 /// The shape of a batch.
@@ -72,6 +80,8 @@ pub struct Batch {
     /// The rows that the cache does not have.
     pub rows: usize,
     pub row_bytes: usize,
+    /// The bytes of a drawn neighbor, with its edge's data.
+    pub edge_bytes: usize,
     /// The share of a batch's nodes that are put in the trainer's home partition. The rest are spread
     /// over all partitions, that one included.
     pub home_share: f64,
@@ -96,6 +106,8 @@ pub enum Faults {
     ZoneKilled,
     /// A quarter of the servers, no two of which share a partition, are paused as the warm-up ends.
     ZonePaused,
+    /// Every server is paused until the warm-up ends, for this long.
+    Stall(Time),
     /// About this many faults of every kind begin each second, but every partition keeps a majority.
     Survivable(f64),
     /// About this many faults of every kind begin each second, and a partition may lose its majority.

@@ -10,15 +10,16 @@ use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, PartitionId};
 
 use crate::clock::{Clock, MILLISECOND, Resource, SECOND, Time};
+use crate::cores::Cores;
 use crate::scenario::{Layout, Scenario};
 
 /// The catalog commits an epoch this often.
 const EPOCH_EVERY: Time = 25 * MILLISECOND;
 /// The epoch when a run begins.
 const FIRST_EPOCH: u64 = 1000;
-/// The retention time. It is far shorter than a real cluster's, so that short faults can make an epoch
-/// expire.
-const RETENTION: Time = 6 * SECOND;
+/// Epochs are retained for this much longer than a read's timeout. That is far shorter than in a real cluster, so that
+/// short faults can make an epoch expire.
+const RETENTION_BEYOND_TIMEOUT: Time = SECOND;
 
 /// When trainers run on the servers' hosts, the hosts are divided into this many zones, and no two
 /// replicas of a partition are in one zone. A host's zone is its number modulo this.
@@ -34,21 +35,33 @@ pub fn replaced_at(epoch: Epoch) -> Time {
     (epoch.0 + 1).saturating_sub(FIRST_EPOCH) * EPOCH_EVERY
 }
 
+/// What runs on a host.
+#[derive(Clone, Copy, PartialEq)]
+pub enum User {
+    Server,
+    Link,
+    Trainer,
+}
+
 #[derive(Default)]
 pub struct Server {
     pub partitions: Vec<PartitionId>,
     pub speed: f64,
     pub cores: Resource,
+    /// The host's cores, if its trainers and its link compete with the server for them.
+    pub shared: Option<Cores>,
     pub link: Resource,
     /// The link's incoming direction, which matters only if the host has trainers.
     pub inbound: Resource,
     /// For each call for rows, the weight that decides its share of the link.
     pub weights: BTreeMap<u32, f64>,
     pub host_pace: HostPace,
+    pub delay: (f64, f64, Time),
     pub calls: u32,
     pub sent_bytes: u64,
     /// How long it takes to learn of an epoch and apply it.
     pub apply_delay: Time,
+    retention: Time,
     /// It neither answers nor refuses until then.
     pub silent_until: Time,
     /// It refuses connections until then.
@@ -65,6 +78,17 @@ pub struct Server {
 }
 
 impl Server {
+    /// The speed of a thread on the host, among those that have work. `user` says whose it is, since that counts as one of them.
+    pub fn speed_for(&self, user: User, now: Time) -> f64 {
+        let Some(shared) = &self.shared else { return self.speed };
+        let serves = user == User::Server || self.cores.is_busy(now);
+        let carries = user == User::Link || self.link.is_busy(now);
+        let threads = f64::from(serves) * shared.sharing.cores.ceil()
+            + f64::from(carries) * shared.sharing.tunnel_threads
+            + f64::from(user == User::Trainer);
+        self.speed * shared.share(threads, now)
+    }
+
     /// The time up to which the server is informed at `now`: it knows of every write that was
     /// acknowledged before then.
     fn informed_at(&self, now: Time) -> Time {
@@ -78,7 +102,7 @@ impl Server {
     }
 
     pub fn has_expired(&self, epoch: Epoch, now: Time) -> bool {
-        replaced_at(epoch) + RETENTION < self.informed_at(now)
+        replaced_at(epoch) + self.retention < self.informed_at(now)
     }
 
     pub fn serves(&self, partition: PartitionId, now: Time) -> bool {
@@ -106,7 +130,15 @@ impl Server {
             newest_lag: offered.map(lag),
             start_epoch: self.start_epoch,
             busy: self.calls - 1,
-            host_pace: self.host_pace.at(clock.instant(now)),
+            host_pace: {
+                let (p, d) = (shoal_scheduler::knob!("P", 4.0), shoal_scheduler::knob!("D", 0.0));
+                let pace = self.host_pace.at(clock.instant(now));
+                if d == 0.0 && p == 4.0 { pace } else {
+                    let pace = if p == 0.0 { Some(1.0) } else { pace.map(|it| it.0 as f32 / 3000.0) };
+                    let delay = (self.delay.1 > 0.0).then(|| (self.delay.0 / self.delay.1 / 200.0) as f32);
+                    pace.zip(delay).map(|(pace, delay)| shoal_protocol::urgency::Pace((10000.0 * pace.powf(p / 4.0) * delay.powf(d / 4.0)) as u32))
+                }
+            },
             ..Report::default()
         }
     }
@@ -121,9 +153,11 @@ impl Servers {
     /// Places replicas as the catalog does: every server gets as many, with random partners.
     pub fn new(scenario: &Scenario, random: &mut fastrand::Rng) -> Self {
         let mut each: Vec<_> = (0..scenario.servers)
-            .map(|_| Server {
+            .map(|host| Server {
+                shared: scenario.machines.sharing.map(|it| Cores::new(it, host, random)),
                 speed: speed(scenario, random),
                 apply_delay: random.u64(2 * MILLISECOND..40 * MILLISECOND),
+                retention: scenario.timeout + RETENTION_BEYOND_TIMEOUT,
                 start_epoch: Epoch::IMPORT,
                 ..Server::default()
             })

@@ -4,16 +4,17 @@
 use std::rc::Rc;
 
 use shoal_protocol::{ClusterMap, ServerId};
-use shoal_scheduler::{Health, Location};
+use shoal_scheduler::{Health, Location, Pacing};
 use shoal_types::Epoch;
 
 use crate::barrier::Barrier;
 use crate::calls::Calls;
 use crate::clock::{Clock, Time};
 use crate::faults::Schedule;
+use crate::giver::Giver;
 use crate::outcome::Tally;
 use crate::scenario::{Layout, Scenario};
-use crate::servers::{Servers, speed};
+use crate::servers::{Servers, User, speed};
 
 /// The connections that a trainer keeps to each server, which is the same number as in the real client.
 pub const CONNECTIONS_PER_SERVER: u8 = 3;
@@ -30,6 +31,7 @@ pub struct Surroundings<'a> {
     pub shares: Vec<f64>,
     pub tally: Tally,
     pub barrier: Barrier,
+    pub giver: Giver,
 }
 
 pub struct Trainer {
@@ -40,6 +42,7 @@ pub struct Trainer {
     /// When each core is next free.
     pub cores: Vec<Time>,
     pub health: Health,
+    pub pacing: Pacing,
     pub map: Rc<ClusterMap>,
     pub connections: Vec<Connections>,
     pub seen: Epoch,
@@ -76,6 +79,7 @@ impl Trainer {
             ),
             cores: vec![0; scenario.machines.trainer_cores],
             health,
+            pacing: Pacing::default(),
             map: Rc::clone(&world.servers.map),
             connections: vec![Connections { idle: 1, leased: 0, life: 0 }; scenario.servers],
             seen: Epoch::IMPORT,
@@ -86,9 +90,12 @@ impl Trainer {
     }
 
     /// Queues this much work for a core, and says when it ends.
-    pub fn compute(&mut self, ns: f64, now: Time) -> Time {
+    pub fn compute(&mut self, ns: f64, world: &mut Surroundings) -> Time {
+        let (now, host) = (world.clock.now, self.host.map(|it| world.servers.get(it)));
+        let speed = host.as_ref().map_or(self.speed, |it| it.speed_for(User::Trainer, now));
         let core = self.cores.iter_mut().min().expect("a trainer has a core");
-        *core = now.max(*core) + (ns / self.speed) as Time;
+        *core = now.max(*core) + (ns / speed) as Time;
+        host.and_then(|it| it.shared.as_mut()).into_iter().for_each(|it| it.occupy(*core, now));
         *core
     }
 }

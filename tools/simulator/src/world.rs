@@ -5,7 +5,9 @@ use shoal_protocol::ServerId;
 use crate::barrier::Barrier;
 use crate::calls::Calls;
 use crate::clock::{Clock, Event, MILLISECOND, SECOND};
+use crate::cores::{STEAL_EVERY, VERY_SLOW_EVERY};
 use crate::faults::Schedule;
+use crate::giver::Giver;
 use crate::outcome::{Outcome, Tally};
 use crate::reader::Reader;
 use crate::scenario::Scenario;
@@ -30,7 +32,8 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
         schedule: Schedule::new(scenario, &mut random),
         shares: weights.iter().map(|weight| weight / total).collect(),
         tally: Tally::default(),
-        barrier: Barrier::default(),
+        barrier: Barrier::new(scenario),
+        giver: Giver::new(scenario.servers),
         random,
     };
     for (number, fault) in (0..).zip(&world.schedule.faults) {
@@ -38,6 +41,11 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
     }
     world.clock.schedule(scenario.warm_up, Event::BeginMeasuring);
     world.clock.schedule(scenario.duration, Event::EndMeasuring);
+    // The hypervisor has its own random numbers, so that it does the same whatever the trainers do.
+    let mut hypervisor = fastrand::Rng::with_seed(!seed);
+    if scenario.machines.sharing.is_some() {
+        world.clock.schedule(STEAL_EVERY, Event::Steal);
+    }
     let mut trainers: Vec<_> =
         (0..scenario.trainers).map(|at| Trainer::new(at, &mut world)).collect();
     let mut readers: Vec<_> =
@@ -47,7 +55,8 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
     }
 
     while let Some(event) = world.clock.advance() {
-        let Surroundings { clock, servers, calls, schedule, random, tally, .. } = &mut world;
+        let Surroundings { clock, servers, calls, schedule, random, tally, barrier, giver, .. } =
+            &mut world;
         match event {
             Event::Serve(call) => calls.serve(call, servers, clock),
             Event::Reach { call, host, bytes } => {
@@ -62,7 +71,20 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
                 let at = at as usize;
                 readers[at].wake(&mut trainers[at / scenario.in_flight], &mut world);
             }
+            Event::Turn(at) => {
+                let at = at as usize;
+                readers[at].begin(&mut trainers[at / scenario.in_flight], &mut world);
+            }
+            Event::Steal => {
+                if shoal_scheduler::knob!("TRACE", 0.0) > 1.0 && clock.now % SECOND == 0 { eprintln!("t{} {:?} reads {} failed {}", clock.now / SECOND, giver.show(), tally.outcome.reads, tally.outcome.failed); }
+                let hosts = servers.each.iter_mut().filter_map(|it| it.shared.as_mut());
+                hosts.for_each(|cores| cores.drift(&mut hypervisor));
+                if clock.now < scenario.duration {
+                    clock.schedule(clock.now + STEAL_EVERY, Event::Steal);
+                }
+            }
             Event::Met => {
+                tally.meetings.push((clock.now, barrier.met));
                 for (at, reader) in readers.iter_mut().enumerate() {
                     reader.pass_barrier(&mut trainers[at / scenario.in_flight], &mut world);
                 }
@@ -83,8 +105,9 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
 }
 
 fn measure(scenario: &Scenario, servers: &Servers, tally: &mut Tally) {
-    let Tally { outcome, waits, batches, used_bytes, calls, hedges } = tally;
-    let slowest = (0..scenario.trainers).map(|it| batches.get(&it).copied().unwrap_or(0)).min();
+    let Tally { outcome, waits, queued, batches, meetings, moved, used_bytes, calls, hedges } = tally;
+    let each = (0..scenario.trainers).map(|it| batches.get(&it).copied().unwrap_or(0.0));
+    let (batches, slowest) = (each.clone().sum::<f64>(), each.fold(f64::INFINITY, f64::min));
     let seconds = (scenario.duration - scenario.warm_up) as f64 / SECOND as f64;
     waits.sort_unstable();
     let percentile = |percent: usize| {
@@ -93,14 +116,23 @@ fn measure(scenario: &Scenario, servers: &Servers, tally: &mut Tally) {
     };
     let sent = || servers.each.iter().map(|server| server.sent_bytes as f64);
     let speeds: f64 = servers.each.iter().map(|server| server.speed).sum();
-    let (batches, used) = (waits.len() as f64, *used_bytes as f64);
+    let (mean_sent, used) = (sent().sum::<f64>() / sent().count() as f64, *used_bytes as f64);
+    let milliseconds = |time: u64| time as f64 / MILLISECOND as f64;
     *outcome = Outcome {
         batches_per_s: batches / seconds,
-        slowest_per_s: slowest.unwrap_or(0) as f64 / seconds,
+        stepped_per_s: meetings.first().zip(meetings.last()).map_or(0.0, |(first, last)| {
+            let batches = (last.1 - first.1) * scenario.trainers;
+            batches as f64 * SECOND as f64 / (last.0 - first.0).max(1) as f64
+        }),
+        slowest_per_s: slowest / seconds,
         p50_ms: percentile(50),
         p99_ms: percentile(99),
         worst_ms: percentile(100),
-        busiest_over_mean: sent().fold(0.0, f64::max) * sent().count() as f64 / sent().sum::<f64>(),
+        queued_ms: milliseconds(queued.iter().sum()) / queued.len().max(1) as f64,
+        worst_queued_ms: milliseconds(queued.iter().copied().max().unwrap_or(0)),
+        moved: *moved / batches,
+        slow_over_mean: sent().nth(VERY_SLOW_EVERY).unwrap_or(0.0) / mean_sent,
+        busiest_over_mean: sent().fold(0.0, f64::max) / mean_sent,
         link_use: used / (speeds * scenario.machines.link_bytes_per_s * seconds),
         sent_over_used: sent().sum::<f64>() / used,
         calls: *calls as f64 / batches,

@@ -24,13 +24,13 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use shoal_protocol::Error;
 use shoal_protocol::turns::Verdict;
+use shoal_scheduler::{Entry, Pacing};
 
 pub use self::estimate::Estimate;
 use self::line::Line;
 pub use self::vigils::Vigil;
 use self::vigils::Vigils;
 use crate::options::Deadline;
-use crate::pacing::{Entry, Pacing};
 use crate::process::lock;
 
 /// Batches of fewer nodes are not large.
@@ -174,7 +174,7 @@ impl Admission {
 
     /// Whether a large batch must also wait for the cluster's turn.
     pub fn needs_turn(&self) -> bool {
-        lock(&self.state).pacing.needs_turn()
+        lock(&self.state).pacing.needs_turn(Instant::now())
     }
 
     /// See [`Terms::is_straggler`](shoal_protocol::turns::Terms::is_straggler).
@@ -262,7 +262,7 @@ impl Admitted<'_> {
             state.time = Estimate::of(took);
         }
         state.time.observe(took);
-        state.pacing.delivered(self.shape, took, timeout, self.entry)
+        state.pacing.delivered(self.shape, took, timeout, self.entry, Instant::now())
     }
 }
 

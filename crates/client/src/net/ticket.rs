@@ -13,6 +13,7 @@ use shoal_protocol::reads::{Reply, Request};
 use shoal_protocol::turns::{STANDING_EVERY, Standing, Terms, Verdict};
 use shoal_protocol::version::Level;
 use shoal_protocol::{ClusterMap, Priority, ServerId};
+use shoal_scheduler::TurnLimit;
 
 use super::link::{Link, wait};
 use crate::process::lock;
@@ -23,8 +24,7 @@ const LONGEST_SILENCE: Duration = STANDING_EVERY.saturating_mul(4);
 const NEXT_AFTER: u32 = 8;
 /// A server is passed over for the first of these, and up to the second while it answers no reads either.
 const PASSED_OVER_FOR: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(60));
-/// A job begins with a turn for this many servers. What a giver has learned since holds for this long.
-const SERVERS_FOR_A_TURN: usize = 4;
+/// What a giver has learned holds for this long.
 const LIMIT_KNOWN_FOR: Duration = Duration::from_secs(20);
 
 /// What a process knows of the servers that give turns.
@@ -71,9 +71,9 @@ impl Givers {
         priority: Priority,
     ) -> Ticket<'_> {
         let known = lock(&self.0).limit.filter(|it| it.1.elapsed() < LIMIT_KNOWN_FOR);
-        let first_limit =
-            known.map_or(map.servers.len().div_ceil(SERVERS_FOR_A_TURN) as u32, |it| it.0);
-        let first_limit = if is_straggler { 1 } else { first_limit };
+        // The limit that the process knows may be that of the other queue.
+        let known = known.filter(|_| !is_straggler);
+        let first_limit = known.map_or(TurnLimit::first(map.servers.len()), |it| it.0);
         let is_shared = map.level >= Level::SHARED_TURNS;
         let terms = is_shared.then_some(Terms { shape, first_limit, is_straggler });
         let request = Request::Turn { timeout, priority: Some(priority), terms };

@@ -37,6 +37,7 @@ impl Round {
         take_connection: &mut impl FnMut(ServerId) -> bool,
     ) -> Result<(), Error> {
         cx.health.taste.get_or_insert(self.terms.rank.1);
+        self.reopen_plan(cx);
         self.send_planned(cx, take_connection);
         if cx.now < self.next_plan {
             return Ok(());
@@ -92,13 +93,18 @@ impl Round {
         self.is_for_old_rows = true;
     }
 
+    /// What the rest of a partition's piece costs its server.
+    pub(super) fn cost_left(&self, partition: PartitionId) -> usize {
+        self.left(partition).len() * self.step.node_cost
+    }
+
     /// Gives each unassigned piece to a replica, if it has one that can be asked now.
     fn plan_pieces(&mut self, cx: &mut Context) {
         let mut unassigned = std::mem::take(&mut self.unassigned);
         unassigned.retain(|&partition| !self.left(partition).is_empty());
         let mut pieces = Vec::new();
         for partition in unassigned {
-            let cost = self.left(partition).len() * self.step.node_cost;
+            let cost = self.cost_left(partition);
             match self.takers(partition, cost, cx) {
                 candidates if candidates.is_empty() => self.unassigned.push(partition),
                 candidates => pieces.push(Piece { partition, cost, candidates }),
@@ -282,11 +288,12 @@ impl Round {
                 at += 1;
                 continue;
             }
-            let planned = self.planned.remove(at).expect("it was just looked at");
+            let mut planned = self.planned.remove(at).expect("it was just looked at");
             if has_failed {
                 self.unassigned.extend(planned.pieces);
                 self.next_plan = cx.now;
             } else {
+                self.hold_back_excess(&mut planned, cx);
                 window_bytes += self.send(&planned, cx);
             }
         }

@@ -13,9 +13,10 @@
 //! delivers the next one, and a call that others have overtaken is cancelled.
 //!
 //! The round does no I/O: its caller, the *driver*, does. This file has the round's state and its main
-//! loop. `dispatch` decides what to send, `replies` takes what comes back, and `timeout` explains a
-//! round that ran out of time.
+//! loop. `dispatch` decides what to send, `backlog` keeps the choice of replicas open for what must
+//! wait, `replies` takes what comes back, and `timeout` explains a round that ran out of time.
 
+mod backlog;
 mod dispatch;
 mod lost;
 mod narrowing;
@@ -33,6 +34,7 @@ use shoal_protocol::{ClusterMap, Error, ServerId};
 use shoal_types::{Epoch, PartitionId};
 
 pub use self::lost::Lost;
+use self::backlog::Backlog;
 use self::roll_call::RollCall;
 use crate::call::{Ask, Call};
 use crate::evidence::{Evidence, Witnesses};
@@ -248,6 +250,8 @@ pub struct Round {
     pieces_left: usize,
     unassigned: Vec<PartitionId>,
     planned: VecDeque<Planned>,
+    /// Set if the round has more to fetch than the window holds.
+    backlog: Option<Backlog>,
     calls: Vec<Call>,
     calls_finished: usize,
     /// The partitions for which too few replicas had confirmed the epoch, when the round last checked.
@@ -285,6 +289,7 @@ impl Round {
             pieces_left: 0,
             unassigned: Vec::new(),
             planned: VecDeque::new(),
+            backlog: None,
             calls: Vec::new(),
             calls_finished: 0,
             unconfirmed: Vec::new(),
@@ -313,6 +318,7 @@ impl Round {
         let bytes = nodes * step.node_bytes;
         (self.is_large, self.waited_before) =
             (step.confirm && bytes > WINDOW_BYTES, self.terms.waited);
+        self.backlog = (bytes > WINDOW_BYTES && (step.confirm || crate::knob!("HOPS", 1.0) > 0.0)).then(Backlog::default);
         (self.step, self.goal, self.explores) = (step, goal, explores);
         (self.began, self.deadline) = (now, self.terms.limits.deadline);
         (self.next_plan, self.next_map_check) = (now, now + dispatch::MAP_CHECK_EVERY);
@@ -457,7 +463,7 @@ impl Round {
         for call in self.calls.iter_mut().filter(|call| !call.late) {
             let hedge_delay = self.terms.patience(call, cx);
             let crawls =
-                || mostly_done && call.age(idle) > 2 * hedge_delay && call.progress() < CRAWLING;
+                || mostly_done && call.age(idle) > 2 * hedge_delay && (call.progress() < CRAWLING || (crate::knob!("CRAWL", 0.0) > 0.0 && call.age(idle).as_secs_f32() * (1.0 / call.progress() - 1.0) > crate::knob!("CRAWL", 0.0) * hedge_delay.as_secs_f32()));
             // Until some call has ended, there is nothing but the deadline to compare this one with.
             // If no other disk has finished either, moving to one of them would only add to its reads.
             let may_gain = !call.is_at_disk || is_alone;

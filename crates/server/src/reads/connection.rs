@@ -8,13 +8,13 @@ use shoal_protocol::Priority;
 use shoal_protocol::frames::{self, Malformed, PREFIX_BYTES};
 use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request, UnconfirmedMap};
 use shoal_protocol::turns::{STANDING_EVERY, Standing, Terms};
+use shoal_scheduler::Ended;
 
 use super::call::{Call, REQUEST_TIMEOUT};
 use super::connections::Idle;
 use super::older;
 use super::shared::Shared;
 use super::stream::Stream;
-use super::turns::Ended;
 
 /// A connection that has been idle for this long is closed. Its client reconnects when it needs to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);

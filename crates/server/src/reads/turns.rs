@@ -1,26 +1,20 @@
 //! Gives large batches their [turns](shoal_protocol::turns), in the order in which they asked. A batch of a lower
 //! priority counts as having asked later, so it is overtaken, but not for ever.
-//!
-//! A batch's work is spread over the whole cluster, so a server cannot tell from its own load how many
-//! turns to give. It learns that from the batches' verdicts, as TCP learns its window.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shoal_protocol::Priority;
-use shoal_protocol::turns::{Standing, Terms, Verdict, fair_time};
+use shoal_protocol::turns::{Standing, Terms, Verdict};
+use shoal_scheduler::{Ended, TurnLimit};
 use tokio::sync::Notify;
 
 /// The limit is learned anew after this long without a turn, since the next job may have larger batches.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// How much later a batch counts as having asked, for each priority above its own.
 const HANDICAP: Duration = Duration::from_secs(10);
-/// A batch that took at most this share of its fair time shows that twice as many could be in flight.
-const ROOMY_SHARE: f32 = 0.65;
-/// The most shapes whose fastest batch is remembered.
-const MOST_SHAPES: usize = 1024;
 
 /// The ordinary queue, and that of the [stragglers](Terms::is_straggler).
 #[derive(Default)]
@@ -38,15 +32,13 @@ pub struct Turns(Mutex<Queue>);
 #[derive(Default)]
 struct Queue {
     /// How many turns may be held at once. It is at least 1 once anybody has asked.
-    limit: f32,
+    limit: TurnLimit,
     held: usize,
     /// Those who wait, by when they count as having asked, and the number of their ticket.
     waiting: BTreeMap<(Instant, u64), Arc<Notify>>,
     tickets: u64,
     delivered: u64,
     last_moved: Option<Instant>,
-    /// The least time that a batch of each shape has taken.
-    fastest: HashMap<u64, Duration>,
 }
 
 /// A place in the queue, and then a turn, until it is dropped.
@@ -58,20 +50,11 @@ pub struct Ticket<'a> {
     delivered: u64,
 }
 
-/// A batch that has had its turn.
-pub struct Ended {
-    pub verdict: Verdict,
-    pub shape: u64,
-    pub took: Duration,
-    pub timeout: Duration,
-}
-
 impl Turns {
     pub fn ask(&self, priority: Priority, terms: Option<Terms>) -> Ticket<'_> {
         let (mut queue, given) = (self.0.lock(), Arc::<Notify>::default());
         if queue.held == 0 && queue.last_moved.is_none_or(|it| it.elapsed() > FORGOTTEN_AFTER) {
-            queue.limit = terms.map_or(1, |it| it.first_limit.max(1)) as f32;
-            queue.fastest.clear();
+            queue.limit = TurnLimit::new(terms.map_or(1, |it| it.first_limit));
         }
         queue.tickets += 1;
         let above = Priority::High as u32 - priority as u32;
@@ -81,33 +64,19 @@ impl Turns {
         Ticket { turns: self, number, given, delivered: queue.delivered }
     }
 
-    /// In the time that one batch takes, about `limit` verdicts arrive. So the limit doubles in that time while batches
-    /// have room to spare, and falls to 1 if all are late. One client's verdicts count for no more than its share.
-    pub fn learn(&self, Ended { verdict, shape, took, timeout }: Ended) {
+    /// Learns from a batch that has had its turn.
+    pub fn learn(&self, ended: Ended) {
         let mut queue = self.0.lock();
-        if queue.fastest.len() >= MOST_SHAPES {
-            queue.fastest.clear();
-        }
-        let fastest = queue.fastest.entry(shape).or_insert(Duration::MAX);
-        *fastest = if verdict == Verdict::Late { *fastest } else { took.min(*fastest) };
-        // A client that began under load takes a slow batch for an ordinary one, and the server knows better.
-        let fair = fair_time(timeout, took.min(*fastest));
-        let change = match verdict {
-            Verdict::Late => -1.0,
-            Verdict::Slow => -0.33,
-            _ if queue.waiting.is_empty() || took > fair => 0.0,
-            _ if took <= fair.mul_f32(ROOMY_SHARE) => 1.0,
-            _ => (0.25 / queue.limit).max(0.1),
-        };
-        queue.limit = (queue.limit + change).max(1.0);
-        queue.delivered += u64::from(verdict != Verdict::Late);
+        queue.delivered += u64::from(ended.verdict != Verdict::Late);
+        let others_wait = !queue.waiting.is_empty();
+        queue.limit.learn(ended, others_wait);
         queue.give();
     }
 }
 
 impl Queue {
     fn give(&mut self) {
-        while self.held < self.limit as usize
+        while self.held < self.limit.turns()
             && let Some((_, given)) = self.waiting.pop_first()
         {
             (self.held, self.last_moved) = (self.held + 1, Some(Instant::now()));
@@ -122,7 +91,7 @@ impl Ticket<'_> {
         let is_moving = std::mem::replace(&mut self.delivered, queue.delivered) != queue.delivered;
         match queue.waiting.contains_key(&self.number) {
             true => Standing::Queued { is_moving },
-            false => Standing::Given { limit: queue.limit as u32 },
+            false => Standing::Given { limit: queue.limit.turns() as u32 },
         }
     }
 

@@ -20,12 +20,15 @@ const KNOWN_FOR: Duration = Duration::from_secs(5);
 /// How a batch came to start.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Entry {
+    /// It asked for no turn, or went without.
     WithoutTurn,
     /// It asked for a turn, and got one without waiting.
     AtOnce,
+    /// It waited for its turn.
     Queued,
 }
 
+/// What a process has seen of the load.
 #[derive(Default)]
 pub struct Pacing {
     /// Until when batches need no turn.
@@ -39,9 +42,10 @@ pub struct Pacing {
 }
 
 impl Pacing {
-    pub fn needs_turn(&self) -> bool {
-        self.free_until.is_none_or(|until| until < Instant::now())
-            && self.quick_at.is_none_or(|it| it.elapsed() > KNOWN_FOR)
+    /// Whether a large batch that begins now must wait for a turn.
+    pub fn needs_turn(&self, now: Instant) -> bool {
+        self.free_until.is_none_or(|until| until < now)
+            && self.quick_at.is_none_or(|it| it + KNOWN_FOR < now)
     }
 
     /// The verdict of a batch that was delivered.
@@ -51,6 +55,7 @@ impl Pacing {
         took: Duration,
         timeout: Duration,
         entry: Entry,
+        now: Instant,
     ) -> Verdict {
         let fastest = self.fastest.filter(|it| it.0 == shape).map_or(took, |it| it.1.min(took));
         self.fastest = Some((shape, fastest));
@@ -59,10 +64,10 @@ impl Pacing {
         if is_slow || entry == Entry::Queued {
             self.free_until = None;
         } else if entry == Entry::AtOnce {
-            self.free_until = Some(Instant::now() + KNOWN_FOR);
+            self.free_until = Some(now + KNOWN_FOR);
         }
         let is_quick = took <= fair_time(timeout, Duration::ZERO) / QUICK;
-        self.quick_at = is_quick.then(Instant::now);
+        self.quick_at = is_quick.then_some(now);
         match is_slow {
             true => Verdict::Slow,
             false if is_quick => Verdict::Quick,
@@ -85,13 +90,14 @@ mod tests {
 
     fn after(pacing: &mut Pacing, millis: u64, entry: Entry) -> (Verdict, bool) {
         let (took, timeout) = (Duration::from_millis(millis), Duration::from_secs(5));
-        (pacing.delivered(0, took, timeout, entry), pacing.needs_turn())
+        let now = Instant::now();
+        (pacing.delivered(0, took, timeout, entry, now), pacing.needs_turn(now))
     }
 
     #[test]
     fn turns_are_taken_from_the_first_slow_batch_until_the_queue_is_gone() {
         let pacing = &mut Pacing::default();
-        assert!(pacing.needs_turn());
+        assert!(pacing.needs_turn(Instant::now()));
         assert_eq!(after(pacing, 100, Entry::AtOnce), (Verdict::Quick, false));
         assert_eq!(after(pacing, 1500, Entry::AtOnce), (Verdict::Slow, true));
         assert_eq!(after(pacing, 900, Entry::Queued), (Verdict::Fair, true));
