@@ -9,10 +9,12 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [copy_stores_an_erased_string_for_a_refused_write](copy_stores_an_erased_string_for_a_refused_write.md) | A copy stores an erased string for a write that would create its node, and is refused | no |
 | [erased_link_of_a_node_imported_with_a_time_stays_in_files](erased_link_of_a_node_imported_with_a_time_stays_in_files.md) | The erased link of a node that was imported with a time stays in the files (fixed in part) | no |
+| [large_write_is_refused_late](large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [ranks_that_are_given_rank_skip_seeds_after_a_swap](ranks_that_are_given_rank_skip_seeds_after_a_swap.md) | Ranks that were given `rank=` skipped seeds after a swap (fixed in part) | no |
 | [workers_of_another_data_loader_keep_an_erased_node](workers_of_another_data_loader_keep_an_erased_node.md) | The workers of another `DataLoader` hand over an erased node | no |
-| [copy_stores_an_erased_string_for_a_refused_write](copy_stores_an_erased_string_for_a_refused_write.md) | A copy stores an erased string for a write that would create its node, and is refused | no |
+| [writer_that_stalls_leaves_an_erased_string](writer_that_stalls_leaves_an_erased_string.md) | A writer that stalls and then dies leaves an erased string | no |
 | [cut_into_writes_decides_whether_a_row_is_dropped](cut_into_writes_decides_whether_a_row_is_dropped.md) | How records are cut into writes decides whether a node is dropped | no |
 | [exports_of_formats_11_and_12_are_not_whole](exports_of_formats_11_and_12_are_not_whole.md) | Some exports of formats 11 and 12 import as another graph | no |
 | [follower_is_over_ten_seconds_behind_on_starved_cores](follower_is_over_ten_seconds_behind_on_starved_cores.md) | A follower is more than ten seconds behind on starved cores | no |
@@ -26,7 +28,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [moved_cluster_waits_for_the_full_disk_with_the_longest_log](moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
 | [sealing_after_an_upgrade_doubles_the_disk_in_use](sealing_after_an_upgrade_doubles_the_disk_in_use.md) | Sealing after an upgrade from format 11 can double the disk in use for a while | no |
 | [graph_backfilled_under_format_11_cannot_change_its_row_step](graph_backfilled_under_format_11_cannot_change_its_row_step.md) | A graph that was backfilled under format 11 cannot change its row step | no |
-| [large_write_is_refused_late](large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 | [damaged_parts_of_every_snapshot_stop_the_catalog](damaged_parts_of_every_snapshot_stop_the_catalog.md) | The catalog waits for good if every member's files are damaged in the same place (fixed in part) | no |
 
 ## Shown impossible
