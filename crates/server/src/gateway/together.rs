@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-/// No write waits for longer than this, or than its feed's last one took. Feeds that have drifted apart need that to meet again.
+/// No write waits for longer than this, before it leaves and before its steps together.
 const LONGEST_WAIT: Duration = Duration::from_millis(60);
 /// While some feed has yet to come, the others set out at most this often. Otherwise quicker writes would only make more epochs.
 const LEAST_INTERVAL: Duration = Duration::from_millis(40);
@@ -42,12 +42,15 @@ pub(super) struct Company {
     /// Each step's channel closes when all the writes have reached it.
     steps: Arc<[watch::Sender<()>; 2]>,
     ahead: [Option<watch::Receiver<()>>; 2],
+    /// How long this write has waited for others.
+    waited: Duration,
 }
 
 impl Company {
     fn new() -> Self {
         let steps = Arc::new([(); 2].map(watch::Sender::new));
-        Self { ahead: steps.each_ref().map(|it| Some(it.subscribe())), steps }
+        let ahead = steps.each_ref().map(|it| Some(it.subscribe()));
+        Self { steps, ahead, waited: Duration::ZERO }
     }
 
     /// Waits a moment for the others. It returns false at once if this write has been at the step before.
@@ -55,7 +58,9 @@ impl Company {
         let is_first_time = self.ahead[step as usize].is_some();
         self.ahead[..=step as usize].fill(None);
         if is_first_time {
-            timeout(PATIENCE, self.steps[step as usize].closed()).await.ok();
+            let (began, left) = (Instant::now(), LONGEST_WAIT.saturating_sub(self.waited));
+            timeout(PATIENCE.min(left), self.steps[step as usize].closed()).await.ok();
+            self.waited += began.elapsed();
         }
         is_first_time
     }
@@ -107,7 +112,12 @@ impl State {
         let Some(&(_, took)) = self.feeds.get(bookmark) else { return Arrival::Leaves(None) };
         self.overlapped = if self.writes > 1 { Some(now) } else { self.overlapped };
         let interval = LEAST_INTERVAL.max(2 * took);
-        let longest = LONGEST_WAIT.max(took).min(deadline.saturating_duration_since(now) / 8);
+        let mut longest = LONGEST_WAIT.min(deadline.saturating_duration_since(now) / 8);
+        if took > LONGEST_WAIT {
+            // Slow feeds can drift further apart than a write may wait. A larger group waits less, and so gains on a smaller.
+            let feeds = self.feeds.len() as u32;
+            longest = longest * feeds.saturating_sub(self.waiting.len() as u32) / feeds;
+        }
         let due = self.departed.map_or(now, |it| it + interval).min(now + longest);
         let is_alone = self.overlapped.is_none_or(|it| it + MEMORY + 2 * took <= now);
         if is_alone || due <= now || self.waiting.len() + 1 >= self.feeds.len() {
@@ -134,7 +144,10 @@ impl Together {
                 }
             },
         };
-        trip.began = Instant::now();
+        let arrived = std::mem::replace(&mut trip.began, Instant::now());
+        if let Some(company) = &mut trip.company {
+            company.waited = trip.began - arrived;
+        }
         trip
     }
 }
@@ -216,6 +229,30 @@ mod tests {
     async fn feeds_come_together_when_writes_are_slow() {
         let (writes, departures) = run_with(10 * WRITE, &[0; 4], true).await;
         assert!(writes.iter().all(|&it| it >= 17) && departures < 28, "{writes:?} {departures}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_write_waits_for_over_60_ms_in_all_however_slow_writes_are() {
+        let (together, start) = (&Together::default(), Instant::now());
+        let feed = async |(number, pause): (usize, u64)| {
+            let mut longest = Duration::ZERO;
+            while Instant::now() < start + 2 * RUN {
+                let arrived = Instant::now();
+                let mut trip = together.join(number.to_string(), start + 9 * RUN).await;
+                // The first feed is stuck before every step.
+                if let Some(company) = trip.company.as_mut().filter(|_| number > 0) {
+                    company.meet(Step::LookUp).await;
+                    company.meet(Step::Store).await;
+                }
+                longest = longest.max(arrived.elapsed());
+                sleep(20 * WRITE).await;
+                trip.end_as_feed();
+                sleep(Duration::from_millis(pause)).await;
+            }
+            longest
+        };
+        let longest = join_all([0, 45, 170, 290].into_iter().enumerate().map(feed)).await;
+        assert_eq!(longest.into_iter().max(), Some(Duration::from_millis(60)));
     }
 
     #[tokio::test(start_paused = true)]
