@@ -167,6 +167,7 @@ in the history, at the commit that its entry names.
 | [checks-of-level-2](checks-of-level-2.md) | The same for the release with added types, with the audit and the fault campaigns. |
 | [checks-of-level-3](checks-of-level-3.md) | What was checked of the fixes at level 3, what failed, and what is left. |
 | [tests-of-level-3](tests-of-level-3.md) | A review of every change that those fixes made to existing tests. |
+| [tests-of-speed](tests-of-speed.md) | The same for the work on speed that followed. |
 | [last-checks](last-checks.md) | What the long checks showed at format 14, and which leads are left. |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes since format 12 cost in speed. |
 | [ci](ci.md) | CI builds side by side, and runs one pool of tests. |

@@ -38,7 +38,9 @@ These four were measured only together. They ran in turn on 32 servers that shar
 About 15 ms of that is the wait for the other feeds. On eight servers, whose gaps were short already, the median went from 88 to 76 ms and from 55 to 51.
 
 **Two mistakes that tests found.** We first kept the limit of 60 ms on a feed's wait. When writes take longer than that, feeds that have once drifted apart never meet again, since each waits its 60 ms and the distance stays.
-A feed now waits for up to as long as its own last write took. A mean over all feeds would have let one that is held up slow the others. And quicker writes made more epochs, since feeds leave after twice a write's time. They now leave at most every 40 ms, unless all have come.
+We then let a feed wait for as long as its own last write took, and the figures above are of that build. But [the manual](../docs/clock.md#feeds) promises 60 ms, as a reviewer saw. So all of a write's waits now share those 60 ms.
+If writes are slower than that, a larger group of feeds waits less than a smaller one, and gains on it with each write. Two equal groups may stay apart. That has only unit tests, and was not timed.
+Each feed has its own time of a write, since a mean would have let one that is held up slow the others. And quicker writes made more epochs, since feeds leave after twice a write's time. They now leave at most every 40 ms, unless all have come.
 
 ## Where the CPU goes
 

@@ -337,6 +337,16 @@ mod tests {
 
     #[test]
     fn low_handles_and_repeated_nodes_are_hot_and_no_row_is_lost() {
+        check_hot_rows(15, 12_000);
+    }
+
+    #[test]
+    fn the_cache_is_overbooked_if_steps_do_not_recur() {
+        check_hot_rows(150, 80_000);
+    }
+
+    /// With so many steps and such a cache, the handles below 800 are low.
+    fn check_hot_rows(steps: usize, cached: usize) {
         const WRITTEN_HUB: Handle = Handle(1 << 35);
         let node = |at: u32| if at % 100 == 7 { WRITTEN_HUB } else { Handle(8 * u64::from(at)) };
         let all = || (0..20_000).map(|at| (node(at), at, !at));
@@ -344,8 +354,8 @@ mod tests {
         let mut pieces = Pieces { nodes: vec![nodes], places: vec![places], ..Pieces::default() };
         let (mut numbers, mut hot) = (vec![all().map(|row| row.2).collect()], Hot::default());
         hot.reset(1);
-        let spread = Spread { steps: 15, ..Spread::default() };
-        let rule = &spread.rule((&pieces, &[PartitionId(0)]), 12_000, &Thrift::default());
+        let spread = Spread { steps, ..Spread::default() };
+        let rule = &spread.rule((&pieces, &[PartitionId(0)]), cached, &Thrift::default());
         let call = crate::Call { timeout: Some(std::time::Duration::MAX), interrupted: None };
         let deadline = &Deadline::new(&call, &crate::Options::default());
         let taken =
