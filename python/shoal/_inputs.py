@@ -172,7 +172,7 @@ class Nodes:
 
         An empty batch would give a loss of NaN, and their gradients would carry that to all.
         """
-        count = len(self) if self.has_peers and self.are_listed else 0
+        count = len(self) if self.has_peers and self.are_all else 0
         for first in range(self._stand_in, self._stand_in + count, PADDING_SEARCH):
             positions = np.arange(first, first + min(count, PADDING_SEARCH)) % count
             if len(known := self.keep_known(self.request(positions, 0))):

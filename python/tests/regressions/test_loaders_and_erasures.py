@@ -177,12 +177,15 @@ def test_ranks_that_start_around_an_erasure_and_a_new_node_are_refused(upload):
         shoal.Loader(graph, [2], rank=1, world_size=2)
 
 
+@pytest.mark.parametrize("is_pin", [True, False])
 @pytest.mark.parametrize("is_before", [True, False])
-def test_a_rank_gets_padding_in_place_of_an_empty_batch(upload, is_before):
+def test_a_rank_gets_padding_in_place_of_an_empty_batch(upload, is_before, is_pin):
     graph, gone = upload(), IDS[:30]
+    source = graph.snapshot("run") if is_pin else graph
+    options = {"batch_size": 5, "world_size": 2, "allow_erased": is_pin}
     if is_before:
         erase(graph, *gone)
-    loaders = [NeighborLoader(graph, [2], batch_size=5, rank=it, world_size=2) for it in (0, 1)]
+    loaders = [NeighborLoader(source, [2], rank=it, **options) for it in (0, 1)]
     if not is_before:
         erase(graph, *gone)
     batches = [batch for loader in loaders for batch in loader]

@@ -238,6 +238,31 @@ def test_a_copy_may_lack_the_erased_edges_of_a_node_that_has_a_tie(servers: Make
     cluster.must("swap", "default", "next")
 
 
+def test_a_later_removal_in_the_copy_does_not_hide_a_lost_tie(servers: Make) -> None:
+    cluster = servers(1).up()
+    three_payments(cluster).set_feeds(["payments", "chargebacks"], idle_after="1h")
+    copy(cluster)
+    payments = [{"src": 1, "dst": 3, "ts": 5}, {"src": 1, "dst": 2, "ts": 9}]
+    chargebacks = [chargeback(3, 5), chargeback(1, 9), chargeback(3, 12)]
+    ingest(cluster, "default", "payments", *payments)
+    ingest(cluster, "default", "chargebacks", *chargebacks[:2])
+    for count in 2, 3:
+        ingest(cluster, "next", "chargebacks", *chargebacks[:count])
+        ingest(cluster, "next", "payments", *payments)
+    assert "not removed the same edges" in refusal(cluster, "swap", "default", "next")
+
+
+def test_a_copy_may_lack_an_erased_node_that_had_a_tie(servers: Make) -> None:
+    cluster = servers(1).up()
+    graph = three_payments(cluster)
+    graph.write(src=[1], dst=[3], time=[5])
+    graph.write(remove={"src": [1], "dst": [3], "known_at": [5]})
+    graph.erase([3], wait=False)
+    graph.set_feeds(["payments", "chargebacks"], idle_after="1h")
+    copy(cluster)
+    cluster.must("swap", "default", "next")
+
+
 def test_a_copy_may_be_ahead_with_ties_and_erasures(servers: Make) -> None:
     cluster = servers(1).up()
     three_payments(cluster)

@@ -129,6 +129,18 @@ def test_a_feed_that_is_declared_after_the_export_must_not_be_late_either(
 
 
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_nor_may_it_have_been_late_in_a_copy_in_between(one: Servers) -> None:
+    old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "t": [0]}, time="t")
+    new = copy(one)
+    old.set_feeds(["cards", "wires"], idle_after="1h")
+    for graph in old, new:
+        for feed, time in ("cards", 20), ("wires", 10), ("wires", 20):
+            write(graph, feed, time)
+    load(one, *export(one, "next")[1], graph="third").set_feeds(["cards", "wires"], idle_after="1h")
+    assert "was declared" in refusal(one, "swap", "default", "third")
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 def test_a_writer_that_is_no_feed_may_be_late(one: Servers) -> None:
     new = behind(one)
     for graph in one.connect(), new:

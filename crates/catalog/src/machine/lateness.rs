@@ -9,7 +9,8 @@
 //! | either happened in a graph between the two | [`LATE_COPIES`] |
 
 use shoal_protocol::bookmarks::{
-    LATE_COPIES, LATE_WRITERS, LATEST_WRITER, OVERTAKEN_PREFIX, PARENT, digest_of_name, overtaken,
+    LATE_COPIES, LATE_WRITERS, LATEST_WRITER, OVERTAKEN_PREFIX, PARENT, Parent, digest_of_name,
+    overtaken,
 };
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::version::Level;
@@ -117,10 +118,15 @@ impl Catalog {
         let (clock, heirs) = (self.clock.as_ref()?, heir.clock.as_ref()?);
         let is_shared = |graph| graph == self.id() || self.late_copies().any(|it| it.0 == graph);
         let in_copies = heir.late_copies().filter(|it| !is_shared(it.0)).map(|it| it.1).min();
+        // An heir inherits this graph's own note. One further down may have added to it before its export.
+        let is_child =
+            Parent::decode(heir.bookmarks.get(PARENT)).is_some_and(|it| it.0 == self.id());
+        let own = pair(self.bookmarks.get(LATE_WRITERS)).map_or(Time::MIN, |it| it[1]);
+        let inherited = if is_child { heir.first_clock() } else { own.min(heir.first_clock()) };
         clock.feeds().filter(|_| self.begun < heir.begun).find_map(|(name, reached, declared)| {
             let as_idle = pair(heir.bookmarks.get(&overtaken(name))).map(|it| it[0]);
             // Until it was declared here, nothing kept it from being late here too.
-            let excused = declared.map_or(Time::MIN, |it| it.clock).max(heir.first_clock());
+            let excused = declared.map_or(Time::MIN, |it| it.clock).max(inherited);
             let undeclared = heirs.declaration_of(name).and_then(|it| it.late_writers);
             let undeclared = undeclared.filter(|it| it.1 > excused).map(|it| it.0);
             let ways = [

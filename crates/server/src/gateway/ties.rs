@@ -4,7 +4,7 @@
 //! such an edge only if that was committed first. The catalog sees no edges, so it cannot prove that. Before a swap or a drop, the
 //! replicas of both graphs therefore name the nodes that have lost an edge by a tie, and then count what each of those has lost:
 //!
-//! - The heir has had every record of the graph, so it must have lost at least as many edges.
+//! - The heir has had every record of the graph, so it must have lost at least as many edges, in all and before the graph's floor.
 //! - It may have had more records, but none from before the graph's floor. So it must have lost no more before that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,19 +58,24 @@ impl Gateway {
                 continue;
             }
             // Either may have erased edges that the other has not, or never had. So those count only on the greater side.
-            // The heir is asked last, since both may be taking writes.
-            let (removed, lost) = tokio::try_join!(
-                own.losses(here, &ids, Some(Time::MAX)),
-                own.losses(here, &ids, None)
-            )?;
-            let (early, all) = tokio::try_join!(
-                heir.losses(there, &ids, Some(floor)),
-                heir.losses(there, &ids, None)
-            )?;
             let is_within = |some: &BTreeMap<_, u64>, others: &BTreeMap<_, u64>| {
                 some.iter().all(|(id, &count)| count <= others.get(id).copied().unwrap_or(0))
             };
-            if !(is_within(&removed, &all) && is_within(&early, &lost)) {
+            // The heir is asked last, since both may be taking writes.
+            let (early, all, most) = tokio::try_join!(
+                own.losses(here, &ids, (floor, false)),
+                own.losses(here, &ids, (Time::MAX, false)),
+                own.losses(here, &ids, (Time::MAX, true))
+            )?;
+            let (heirs_early, heirs_all, heirs_least) = tokio::try_join!(
+                heir.losses(there, &ids, (floor, true)),
+                heir.losses(there, &ids, (Time::MAX, true)),
+                heir.losses(there, &ids, (floor, false))
+            )?;
+            if !(is_within(&early, &heirs_early)
+                && is_within(&all, &heirs_all)
+                && is_within(&heirs_least, &most))
+            {
                 return Ok(false);
             }
         }
@@ -102,10 +107,11 @@ impl<'a> Side<'a> {
         &self,
         entries: (TableId, Time),
         ids: &Arc<Vec<NodeId>>,
-        before: Option<Time>,
+        (before, with_erased): (Time, bool),
     ) -> Result<BTreeMap<NodeId, u64>, Error> {
-        let mut all =
-            self.ask_all(entries, |among| Losses { among, ids: ids.clone(), before }).await?;
+        let mut all = self
+            .ask_all(entries, |among| Losses { among, ids: ids.clone(), before, with_erased })
+            .await?;
         // Each partition names an erased node, and the greatest count wins.
         all.sort_unstable();
         Ok(BTreeMap::from_iter(all))

@@ -315,14 +315,15 @@ pub(crate) struct Tied {
 shoal_wire::message! { Tied { 1: among, 2: most } }
 
 /// Asks how many of these entries each of some nodes has lost `before` a time. They are ascending. Those that have lost
-/// none are left out. Without that time erased entries count too, and an erased node has lost any number.
+/// none are left out. `with_erased`, erased entries count too, and an erased node has lost any number. Otherwise it has lost none.
 #[derive(Clone)]
 pub(crate) struct Losses {
     pub among: Entries,
     pub ids: Arc<Vec<NodeId>>,
-    pub before: Option<shoal_types::Time>,
+    pub before: shoal_types::Time,
+    pub with_erased: bool,
 }
-shoal_wire::message! { Losses { 1: among, 2: ids, 3: before } }
+shoal_wire::message! { Losses { 1: among, 2: ids, 3: before, 4: with_erased } }
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone)]
