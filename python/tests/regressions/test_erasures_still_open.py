@@ -7,12 +7,13 @@ import pytest
 
 import shoal
 from cluster import PATIENCE
+from copies import copy, newest
 from test_erasures import PAYS, USES, copy_of, feeds, imported
 from test_strings import JANE, holders
 
 
 class StillThereError(Exception):
-    """Erased data is in a server's files."""
+    """Erased data is in a server's files, or in service."""
 
 
 @pytest.mark.xfail(strict=True, raises=StillThereError, reason="a replay needs the node's handle")
@@ -58,6 +59,20 @@ def test_a_string_that_a_stalled_writer_stores_is_erased_again(servers, call):
     call(cluster.address, "Write", {"shoal-graph-name": ".default"}, key="string", **store)
     time.sleep(20)
     if holders(cluster, JANE.encode()):
+        raise StillThereError
+
+
+@pytest.mark.xfail(strict=True, raises=StillThereError, reason="it follows the name that it had")
+def test_a_connection_to_a_copy_erases_in_service_after_a_second_renewal(servers):
+    cluster = servers(1).up()
+    imported(cluster, None, {"src": [1, 2], "dst": [3, 3]})
+    service = copy(cluster)
+    cluster.must("swap", "default", "next")
+    cluster.must("drop", "next")
+    copy(cluster)
+    cluster.must("swap", "default", "next")
+    service.erase([1], wait=False)
+    if newest(cluster).num_nodes == 3:
         raise StillThereError
 
 

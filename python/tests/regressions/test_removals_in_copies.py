@@ -223,7 +223,52 @@ def test_a_swap_is_refused_if_a_tie_between_feeds_went_the_other_way(
         assert "not removed the same edges" in refusal(cluster, "swap", "default", "next")
         assert "not removed the same edges" in refusal(cluster, "drop", "default")
     else:
+        before = sorted(newest(cluster).sample([1], [-1]).time.tolist())
         cluster.must("swap", "default", "next")
+        after = sorted(newest(cluster).sample([1], [-1]).time.tolist())
+        if orders == "rp pr":
+            assert (before, after) == ([1, 2, 5], [1, 2])
+        else:
+            assert after == before
+
+
+class SwappedError(Exception):
+    """A copy with other edges went into service."""
+
+
+@pytest.mark.xfail(strict=True, raises=SwappedError, reason="it may be a later record's removal")
+def test_a_swap_is_refused_if_only_the_copy_lost_an_edge_by_a_tie_at_the_clock(
+    servers: Make,
+) -> None:
+    cluster = servers(1).up()
+    three_payments(cluster).set_feeds(["payments", "chargebacks"], idle_after="1h")
+    copy(cluster)
+    records = {"payments": {"src": 1, "dst": 3, "ts": 5}, "chargebacks": chargeback(3, 5)}
+    for graph, order in ("default", -1), ("next", 1):
+        for feed in list(records)[::order]:
+            ingest(cluster, graph, feed, records[feed])
+    before = sorted(newest(cluster).sample([1], [-1]).time.tolist())
+    cluster.command("swap", "default", "next")
+    if sorted(newest(cluster).sample([1], [-1]).time.tolist()) != before:
+        raise SwappedError
+
+
+def test_a_recent_removal_in_both_does_not_hide_an_edge_that_only_the_copy_lost(
+    servers: Make,
+) -> None:
+    cluster = servers(1).up()
+    edges = {"src": [1, 2], "dst": [3, 3], "ts": [1, 2]}
+    graph = shoal.import_graph(cluster.address, None, edges, time="ts", directed=True)
+    graph.set_feeds(["payments", "chargebacks"], idle_after="1h")
+    copy(cluster)
+    records = {
+        "payments": [{"src": 1, "dst": 3, "ts": 5}, {"src": 2, "dst": 3, "ts": 8}],
+        "chargebacks": [chargeback(3, 5), chargeback(3, 9) | {"src": 2}],
+    }
+    for name, order in ("default", -1), ("next", 1):
+        for feed in list(records)[::order]:
+            ingest(cluster, name, feed, *records[feed])
+    assert "not removed the same edges" in refusal(cluster, "swap", "default", "next")
 
 
 def test_a_copy_may_lack_the_erased_edges_of_a_node_that_has_a_tie(servers: Make) -> None:

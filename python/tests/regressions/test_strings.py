@@ -200,6 +200,30 @@ def test_a_restore_from_disks_does_not_undo_half_an_erasure(servers):
     assert graph.names(graph.sample(["shop"], [-1]).n_id) == ["shop", "bob"]
 
 
+def test_it_does_not_erase_again_in_a_type_that_it_has_given_up(servers):
+    cluster, pays = servers(1).up(), ("account", "pays", "shop")
+    edges = {pays: {"src": [JANE, "bob"], "dst": ["shop"] * 2}}
+    imported(cluster, None, edges, partitions=1).write(
+        edges={pays: {"src": ["bob"], "dst": ["shop"]}}
+    )
+    [folder] = [it.parent for it in cluster.data(0).glob("graphs/*/parts") if any(it.iterdir())]
+    cluster.stop(0)
+    shutil.copytree(folder, cluster.folder / "before")
+    graph = cluster.up().connect()
+    graph.write(edges={pays: {"src": ["bob"], "dst": ["shop"]}})
+    graph.add_node_type("card", dim=1, string_ids=True)
+    graph.write(nodes={"card": {"ids": ["visa"], "x": [[1.0]]}})
+    graph.erase(("card", ["visa"]), wait=False)
+    graph.erase(("account", [JANE]), wait=False)
+    cluster.kill(0)
+    shutil.rmtree(folder)
+    shutil.copytree(cluster.folder / "before", folder)
+    cluster.start(0)
+    assert restore(cluster)["default"] == 2
+    eventually(cluster.is_healthy)
+    eventually(lambda: cluster.status()["nodes"] == 2)
+
+
 def test_a_string_keeps_its_node_when_the_holder_of_its_hash_is_erased(servers):
     cluster, nodes = servers(1).up(), {"id": [FIRST, "shop"], "x": [1.0, 2.0]}
     graph = imported(cluster, nodes, {"src": [FIRST], "dst": ["shop"]})

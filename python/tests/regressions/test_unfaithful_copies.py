@@ -150,3 +150,22 @@ def test_a_writer_that_is_no_feed_may_be_late(one: Servers) -> None:
         # A consumer declares the feeds whenever it starts.
         graph.set_feeds(["cards", "wires"], idle_after="1h")
     one.must("swap", "default", "next")
+
+
+class SwapPassedError(Exception):
+    """A copy with another past was put into service."""
+
+
+@pytest.mark.xfail(strict=True, raises=SwapPassedError, reason="a feed forgets its declaration")
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_declaring_the_feeds_anew_in_the_original_excuses_nothing(one: Servers) -> None:
+    old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "t": [0]}, time="t")
+    new = copy(one)
+    old.set_feeds(["cards", "wires"], idle_after="1h")
+    for graph in old, new:
+        for feed, time in ("cards", 20), ("wires", 10), ("wires", 20):
+            write(graph, feed, time)
+        graph.set_feeds([])
+        graph.set_feeds(["cards", "wires"], idle_after="1h")
+    if one.command("swap", "default", "next").returncode == 0:
+        raise SwapPassedError

@@ -65,7 +65,7 @@ impl Gateway {
             let (early, all, most) = tokio::try_join!(
                 own.losses(here, &ids, (floor, false)),
                 own.losses(here, &ids, (Time::MAX, false)),
-                own.losses(here, &ids, (Time::MAX, true))
+                own.losses(here, &ids, (floor, true))
             )?;
             let (heirs_early, heirs_all, heirs_least) = tokio::try_join!(
                 heir.losses(there, &ids, (floor, true)),

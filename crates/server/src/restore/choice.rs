@@ -137,7 +137,11 @@ impl Replay {
         let last = self.made_by.get(&(table, states.graphs[&table].layout.erased()))?;
         let undone = (graph, states.graphs[&graph].newest().next())..=(graph, Epoch(u64::MAX));
         let is_earlier = |at| self.made_by.get(at).is_some_and(|it| it < last);
-        let undone = self.named_erasures.range(undone).filter(|it| is_earlier(it.0));
+        // A type that was added in an epoch which is given up has gone with all its nodes.
+        let has_type =
+            |table| states.graphs[&graph].schema().is_some_and(|it| it.type_of(table).is_some());
+        let undone =
+            self.named_erasures.range(undone).filter(|it| is_earlier(it.0) && has_type(it.1.table));
         Some(undone.map(|it| it.1.clone()).collect())
     }
 }
