@@ -9,10 +9,14 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [connection_from_before_a_swap_erases_only_in_the_retired_graph](connection_from_before_a_swap_erases_only_in_the_retired_graph.md) | A connection from before a swap erased only in the retired graph (fixed in part) | briefly |
 | [copy_stores_an_erased_string_for_a_refused_write](copy_stores_an_erased_string_for_a_refused_write.md) | A copy stores an erased string for a write that would create its node, and is refused | no |
 | [erased_link_of_a_node_imported_with_a_time_stays_in_files](erased_link_of_a_node_imported_with_a_time_stays_in_files.md) | The erased link of a node that was imported with a time stays in the files (fixed in part) | no |
 | [large_write_is_refused_late](large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [ranks_that_are_given_rank_skip_seeds_after_a_swap](ranks_that_are_given_rank_skip_seeds_after_a_swap.md) | Ranks that were given `rank=` skipped seeds after a swap (fixed in part) | no |
+| [restore_from_disks_undoes_half_an_erasure](restore_from_disks_undoes_half_an_erasure.md) | A restore from disks undid an erasure in the graph, and not in its strings (fixed in part) | briefly |
+| [swap_passes_a_copy_in_which_a_reversal_tied_the_other_way](swap_passes_a_copy_in_which_a_reversal_tied_the_other_way.md) | A swap passed a copy in which a reversal tied the other way (fixed in part) | briefly |
+| [swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises](swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises.md) | A swap passed once a feed that was late was declared in the copy (fixed in part) | briefly |
 | [workers_of_another_data_loader_keep_an_erased_node](workers_of_another_data_loader_keep_an_erased_node.md) | The workers of another `DataLoader` hand over an erased node | no |
 | [writer_that_stalls_leaves_an_erased_string](writer_that_stalls_leaves_an_erased_string.md) | A writer that stalls and then dies leaves an erased string | no |
 | [cut_into_writes_decides_whether_a_row_is_dropped](cut_into_writes_decides_whether_a_row_is_dropped.md) | How records are cut into writes decides whether a node is dropped | no |
@@ -45,15 +49,11 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [connection_from_before_a_swap_erases_only_in_the_retired_graph](connection_from_before_a_swap_erases_only_in_the_retired_graph.md) | A connection from before a swap erased only in the retired graph | no |
-| [copy_of_a_copy_forgets_a_late_feed](copy_of_a_copy_forgets_a_late_feed.md) | A copy of a copy forgot that a feed was late in the first | no |
+| [copy_of_a_copy_forgets_a_late_feed](copy_of_a_copy_forgets_a_late_feed.md) | A copy of a copy forgot that a feed was late in the first | briefly |
 | [erasure_that_a_swap_overtakes_leaves_the_node_in_service](erasure_that_a_swap_overtakes_leaves_the_node_in_service.md) | An erasure that a swap overtook left the node in service, and said nothing | no |
 | [grpc_removal_takes_integers_that_no_string_has](grpc_removal_takes_integers_that_no_string_has.md) | gRPC acknowledged a removal between integers that no string has | no |
-| [rank_gets_empty_batches_after_erasures](rank_gets_empty_batches_after_erasures.md) | A rank got empty batches after erasures | no |
-| [removal_misses_a_late_edge_that_creates_its_idle_node_anew](removal_misses_a_late_edge_that_creates_its_idle_node_anew.md) | A removal missed a late edge that created its idle node anew | no |
-| [restore_from_disks_undoes_half_an_erasure](restore_from_disks_undoes_half_an_erasure.md) | A restore from disks undid an erasure in the graph, and not in its strings | no |
-| [swap_passes_a_copy_in_which_a_reversal_tied_the_other_way](swap_passes_a_copy_in_which_a_reversal_tied_the_other_way.md) | A swap passed a copy in which a reversal tied the other way | no |
-| [swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises](swap_passes_once_a_feed_that_was_late_is_declared_as_it_advises.md) | A swap passed once a feed that was late was declared in the copy | no |
+| [rank_gets_empty_batches_after_erasures](rank_gets_empty_batches_after_erasures.md) | A rank got empty batches after erasures | briefly |
+| [removal_misses_a_late_edge_that_creates_its_idle_node_anew](removal_misses_a_late_edge_that_creates_its_idle_node_anew.md) | A removal missed a late edge that created its idle node anew | briefly |
 | [swap_passes_while_an_erasure_is_between_steps](swap_passes_while_an_erasure_is_between_steps.md) | A swap passed while an erasure was between two steps | no |
 | [backfill_replaces_a_current_row_that_had_no_time](backfill_replaces_a_current_row_that_had_no_time.md) | A backfill replaced a current row that had no time | briefly |
 | [backup_after_an_erasure_makes_clean_servers_unready](backup_after_an_erasure_makes_clean_servers_unready.md) | A backup after an erasure made clean servers unready | briefly |

@@ -1,6 +1,6 @@
 # A restore from disks undid an erasure in the graph, and not in its strings
 
-**Status:** fixed
+**Status:** fixed, but a write just after the restore can be erased too. A tester has seen that, and it has no test
 
 **Found by.** Reading, and then a test on real servers.
 
