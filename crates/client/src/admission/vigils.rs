@@ -68,12 +68,13 @@ impl Vigils {
         let vigil = Vigil { vigils: self, places, place, may_sleep, scouts, sleeps_for };
         let mut earlier = None;
         loop {
+            let is_short = deadline.left() < deadline.timeout / 2;
             let outcome = read(&vigil);
             match (vigil.sleeps_for.take(), outcome) {
                 (Some(lost), Err(error)) if vigil.sleep(lost, deadline)? => earlier = Some(error),
-                // A scout that had little time left cannot say what is wrong.
+                // A try that had little time left cannot say what is wrong.
                 (_, Err(error @ Error::Unavailable { .. }))
-                    if vigil.is_scout() && deadline.passed() =>
+                    if (is_short || vigil.is_scout()) && deadline.passed() =>
                 {
                     return Err(earlier.unwrap_or(error));
                 }
@@ -186,5 +187,28 @@ mod tests {
             read(&scout).unwrap();
         });
         assert_eq!((tries.into_inner(), places.available_permits()), (14, 8));
+    }
+
+    #[test]
+    fn a_read_that_wakes_too_late_for_another_try_blames_the_lost_partition() {
+        let (vigils, lost, mut tries) = (Vigils::default(), PartitionId(3), 0);
+        let options = Options { timeout: Duration::from_millis(400), ..Options::default() };
+        let call = Call::default();
+        let deadline = Deadline::new(&call, &options);
+        let outcome: Result<(), _> = vigils.keep((None, true), &deadline, |vigil| {
+            tries += 1;
+            if tries > 1 {
+                assert!(!vigil.is_scout());
+                std::thread::sleep(deadline.left());
+                return Err(Error::unavailable("out of time"));
+            }
+            lock(&vigils.lost).insert(lost, Suspect { has_scout: true, seen: Instant::now() });
+            assert!(!vigil.goes_on(Lost { partition: lost, is_gone: true }));
+            // Late in this read's time, the scout turns to another partition.
+            std::thread::sleep(options.timeout * 3 / 5);
+            lock(&vigils.lost).remove(&lost);
+            Err(Error::unavailable("lost"))
+        });
+        assert_eq!(outcome, Err(Error::unavailable("lost")));
     }
 }
