@@ -112,6 +112,7 @@ in the history, at the commit that its entry names.
 | [serving-u](serving-u.md) | Where the servers' time goes in a typed and timed batch, what was cut, and what stands in the way. |
 | [flat-picks](flat-picks.md) | A block's picks are one flat list, a trainer's cores get their connections, and what gained nothing in the transport. |
 | [short-times](short-times.md) | A draw's times travel short, new connections use tables, and what else a read could still spare. |
+| [speed-of-level-3](speed-of-level-3.md) | What the next five changes gave together, what was checked, and which target was missed. |
 | [runs-and-rows](runs-and-rows.md) | A read of the past searches stripes and segments alike, and rows are prefetched as they are copied. |
 | [trainer-passes](trainer-passes.md) | The trainer's passes over a batch's nodes and edges, and which orders of a request were tried. |
 | [tail](tail.md) | Large rounds choose their replicas late, a slow rank is relieved at once, and a full cluster's job does not queue. |

@@ -53,6 +53,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [erasure_that_a_swap_overtakes_leaves_the_node_in_service](erasure_that_a_swap_overtakes_leaves_the_node_in_service.md) | An erasure that a swap overtook left the node in service, and said nothing | no |
 | [grpc_removal_takes_integers_that_no_string_has](grpc_removal_takes_integers_that_no_string_has.md) | gRPC acknowledged a removal between integers that no string has | no |
 | [rank_gets_empty_batches_after_erasures](rank_gets_empty_batches_after_erasures.md) | A rank got empty batches after erasures | briefly |
+| [read_that_wakes_late_does_not_blame_the_lost_majority](read_that_wakes_late_does_not_blame_the_lost_majority.md) | A read that woke too late did not blame the lost majority | no |
 | [removal_misses_a_late_edge_that_creates_its_idle_node_anew](removal_misses_a_late_edge_that_creates_its_idle_node_anew.md) | A removal missed a late edge that created its idle node anew | briefly |
 | [swap_passes_while_an_erasure_is_between_steps](swap_passes_while_an_erasure_is_between_steps.md) | A swap passed while an erasure was between two steps | no |
 | [backfill_replaces_a_current_row_that_had_no_time](backfill_replaces_a_current_row_that_had_no_time.md) | A backfill replaced a current row that had no time | briefly |
