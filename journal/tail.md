@@ -99,3 +99,39 @@ With 6% for the slow host, and the balanced phase first, both builds spent that 
 
 **The question.** The model's hosts are full, and lose time smoothly. Real ones are partly idle, and lose it in slices. So with all of L, on the same 64 machines and in turns with e7b97da6: how many more batches does this release make, and does `balance=True` keep 85% of them at a barrier?
 One machine cannot show either, since a round's wait for the slowest of 64 hosts is what is in doubt. [turns.sh](../benchmarks/full-size/turns.sh) has the steps.
+
+**The result.** `a73e5e3e` makes **1.25 times** the batches of e7b97da6: 83.8 against 66.8 in the median turn, and from 1.19 to 1.30 for any two turns. **Balanced, it keeps 90%, 96% and 89%** of that, where e7b97da6 kept 57%, 87% and 86% of its lower rate.
+Both targets are met, the first only just. **No batch of these runs has been checked,** so none has a number. [u8/turns](../benchmarks/full-size/u8/turns) has the reports.
+
+The graph had `--seed 9327`, both builds had LTO, and the new one ran at level 3 on a copy of the same import. The order was old, new, new, old, old, new. Each turn began with cold servers, and each phase has 45 s.
+The run's first phase followed 30 s of warm-up, and so did the balanced one, which was a run of its own. The feeds kept up, except in the third turn of e7b97da6, where they were 1.1 s behind. All of it took 31 minutes, or 138 core-hours.
+*Sending* is the kernel and the tunnel, and the *limit* is the rate with no idle core at the same cost.
+
+| phase | build, turn | batches/s | limit | typical batch and slowest 1%, s | trainers' means: half, 90%, last, s | computing, sending, on disk, stolen, idle (%) | the last trainer's machine: stolen (%), and bytes sent over the mean | busiest server over the mean | CPU ms a batch: servers, trainers | typical write, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| own pace | e7b97da6, 1 | 70.0 | 82 | 5.6, 7.5 | 5.7, 6.1, 8.5 | 28, 47, 0, 10, 15 | 54, 0.05 | 1.66 | 930, 493 | 0.61 |
+| own pace | e7b97da6, 2 | 66.8 | 78 | 5.8, 8.3 | 5.9, 6.5, 9.7 | 28, 47, 0, 11, 14 | 52, 0.05 | 1.49 | 998, 498 | 0.64 |
+| own pace | e7b97da6, 3 | 66.6 | 78 | 5.8, 9.5 | 5.9, 6.7, 8.8 | 28, 47, 0, 11, 14 | 46, 0.06 | 1.58 | 989, 514 | 0.69 |
+| own pace | now, 1 | 86.5 | 101 | 4.5, 7.1 | 4.6, 5.0, 8.7 | 29, 46, 0, 11, 14 | 60, 0.09 | 1.62 | 790, 379 | 0.65 |
+| own pace | now, 2 | 83.3 | 97 | 4.6, 6.8 | 4.7, 5.3, 7.9 | 30, 45, 0, 11, 14 | 45, 0.11 | 1.45 | 834, 394 | 0.63 |
+| own pace | now, 3 | 83.8 | 97 | 4.6, 6.7 | 4.7, 5.0, 7.7 | 30, 45, 0, 11, 14 | 47, 0.15 | 1.72 | 828, 395 | 0.59 |
+| barrier | e7b97da6, 1 | 48.8 | 77 | 3.0, 7.6 | 3.5, 3.9, 8.0 | 21, 37, 0, 6, 36 | 52, 0.11 | 1.64 | 1085, 502 | 0.43 |
+| barrier | e7b97da6, 2 | 39.8 | 71 | 4.1, 9.5 | 4.2, 4.9, 10.3 | 18, 31, 0, 6, 44 | 53, 0.09 | 1.71 | 1199, 530 | 0.34 |
+| barrier | e7b97da6, 3 | 35.1 | 63 | 3.8, 9.4 | 4.3, 5.0, 12.7 | 18, 29, 0, 8, 44 | 64, 0.16 | 1.80 | 1406, 543 | 0.41 |
+| barrier | now, 1 | 52.8 | 95 | 2.5, 7.5 | 2.8, 3.3, 7.7 | 19, 30, 0, 6, 44 | 50, 0.20 | 1.65 | 901, 366 | 0.43 |
+| barrier | now, 2 | 50.7 | 89 | 2.5, 7.3 | 2.9, 3.4, 7.9 | 20, 31, 0, 6, 43 | 52, 0.11 | 1.51 | 977, 390 | 0.41 |
+| barrier | now, 3 | 57.6 | 95 | 2.5, 6.6 | 2.9, 3.2, 6.8 | 22, 32, 0, 6, 39 | 45, 0.14 | 1.55 | 937, 364 | 0.36 |
+| balanced | e7b97da6, 1 | 40.1 | 69 | 3.2, 6.2 | 3.3, 3.6, 8.5 | 19, 32, 1, 6, 42 | 65, 0.06 | 1.72 | 1284, 551 | 0.41 |
+| balanced | e7b97da6, 2 | 57.8 | 76 | 4.3, 6.8 | 4.5, 5.2, 6.0 | 25, 43, 0, 8, 24 | 46, 0.07 | 1.76 | 1070, 505 | 0.47 |
+| balanced | e7b97da6, 3 | 57.6 | 78 | 4.0, 6.1 | 4.0, 4.3, 5.0 | 25, 41, 0, 8, 26 | 44, 0.09 | 1.66 | 1059, 484 | 0.48 |
+| balanced | now, 1 | 77.6 | 92 | 3.7, 4.9 | 3.6, 4.0, 4.3 | 29, 45, 0, 10, 16 | 11, 0.68 | 1.56 | 911, 406 | 0.62 |
+| balanced | now, 2 | 80.2 | 97 | 3.4, 4.8 | 3.3, 3.7, 3.9 | 29, 44, 0, 9, 17 | 10, 0.50 | 1.59 | 862, 388 | 0.59 |
+| balanced | now, 3 | 74.8 | 92 | 3.5, 5.1 | 3.5, 3.9, 4.1 | 29, 43, 0, 10, 19 | 9, 0.65 | 1.65 | 904, 410 | 0.55 |
+
+- **The machines are as busy as before, and each batch is smaller.** It has 192 MB where it had 242, and 17% of its rows come from a cache, where 8% did. Sending still takes 45% of the cores, and they are 14% idle in both builds.
+  So the gain at the trainers' own pace is that of fewer bytes and less CPU. Hedges fell from about 2.2 a batch to 0.8, but the late choice of replicas shows no gain in the idle share. These runs do not measure any change by itself.
+- **Without balance, a barrier still leaves 61% to 69%.** The last trainer's machine loses about half of its time to the hypervisor, and sends a fifth of the mean or less. Nothing more can be moved off it but seeds.
+- **With balance, the slow machines are no longer last.** Their ranks kept 420 to 550 seeds at the least, where they kept 670 to 700. The last trainers are then on the machines that have four, and take 3.9 to 4.3 s against a median of 3.3 to 3.6.
+- **The busiest server still sends 1.5 to 1.7 times the mean,** where the model has 1.3 to 1.4. The partitions' expected reads are within 4% of each other, so that is not their size. Which machine it was is not in the reports.
+- **The cold start got worse.** 9, 6 and 8 of a job's first 400 batches ran out of their 20 s, where 1, 1 and 0 had. All were on the slowest machines, and no later read failed. The median first batch took 11 to 12 s, where it took 7.5.
+  The likely cause is the queue for turns, which begins with 16, and whose time counts against these trainers' timeout but not against a loader's. It was not traced, and no loader was run at this size.
