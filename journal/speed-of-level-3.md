@@ -2,7 +2,7 @@
 
 **The aim.** U8 on 16 cores at 1.4 times e7b97da6's rate, which is within twice its roofline. On 64 machines, 1.25 times the batches, and 85% of that rate with a barrier and `balance=True`.
 
-**The result.** **On one machine no gain can be shown, so that target is missed.** [On 64 machines](tail.md) a batch has fewer bytes, and a balanced job no longer waits for its slowest host.
+**The result.** **On one machine no gain can be shown, so that target is missed.** [On 64 machines](tail.md#on-64-machines) both targets were reached, the first only just. But those batches have not been checked, and more of them failed at a cold start.
 
 ## On one machine
 
